@@ -110,6 +110,7 @@ paths and figures of their time. The [docs](../README.md#documentation) describe
 
 ## HDFS behavior and security
 
+- [Snapshots](snapshots.md)
 - [Finding differences from HDFS](hdfs-differences.md)
 - [Importing an HDFS image](hdfs-import.md)
 - [Permission checks over a whole subtree](subtree-permissions.md)

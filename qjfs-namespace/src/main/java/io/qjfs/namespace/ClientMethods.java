@@ -20,6 +20,7 @@ import io.qjfs.namespace.lease.LeaseMethods;
 import io.qjfs.namespace.lease.LeaseMonitor;
 import io.qjfs.namespace.lease.LeaseRecovery;
 import io.qjfs.namespace.lease.LeaseTimers;
+import io.qjfs.namespace.lease.RetainedBlockRecovery;
 import io.qjfs.namespace.lease.RollbackRepair;
 import io.qjfs.namespace.memory.MemoryAdmission;
 import io.qjfs.namespace.metadata.AclMethods;
@@ -30,6 +31,9 @@ import io.qjfs.namespace.metadata.XattrMethods;
 import io.qjfs.namespace.request.ChangeDescription;
 import io.qjfs.namespace.request.NamespaceOptions;
 import io.qjfs.namespace.request.Outcomes;
+import io.qjfs.namespace.snapshot.DiffMethods;
+import io.qjfs.namespace.snapshot.SnapshotListings;
+import io.qjfs.namespace.snapshot.SnapshotMethods;
 import io.qjfs.namespace.status.ClusterMethods;
 import io.qjfs.namespace.status.CorruptFileListing;
 import io.qjfs.namespace.status.OpenFileListing;
@@ -43,6 +47,7 @@ import io.qjfs.namespace.storage.ReplicaWaits;
 import io.qjfs.namespace.subtree.SubtreeChecker;
 import io.qjfs.protocol.wire.Protocols;
 import io.qjfs.store.edit.EditBuilder;
+import io.qjfs.store.history.HistoryReader;
 import io.qjfs.store.inode.NamespaceView;
 import java.util.ArrayList;
 import java.util.List;
@@ -94,6 +99,9 @@ public final class ClientMethods extends MethodTable {
     new ClusterMethods(options, blocks).registerMethods(this);
     new CorruptFileListing(blocks, replicaWaits, clockMillis).registerMethods(this);
     registerRead("listOpenFiles", new OpenFileListing(blocks));
+    SnapshotMethods.registerMethods(this);
+    new SnapshotListings(blocks).registerMethods(this);
+    new DiffMethods(clockMillis).registerMethods(this);
     XattrMethods.registerMethods(this);
     FeatureQueries.registerMethods(this);
     BalancerMethods.registerMethods(this);
@@ -107,6 +115,7 @@ public final class ClientMethods extends MethodTable {
     addBackgroundTask(new NodeAddressExpiry(blocks));
     addBackgroundTask(new ProcessRecordExpiry());
     addBackgroundTask(rollbackRepair);
+    addBackgroundTask(new RetainedBlockRecovery(blocks));
   }
 
   /**
@@ -208,15 +217,22 @@ public final class ClientMethods extends MethodTable {
     }
     int freeWorkLimit = freeRate.computeWorkLimit(elapsedMillis, editCount);
     if (context.getView().hasDetachedDirectories()) {
-      changes.add(new FreeDetachedChange(freeWorkLimit));
+      changes.add(new FreeDetachedChange(admission, freeWorkLimit));
+    }
+    if (HistoryReader.hasDeletedSnapshots(context.getView())) {
+      changes.add(SnapshotMethods.createFreeingChange(freeWorkLimit));
     }
     return changes;
   }
 
-  private record FreeDetachedChange(int workLimit) implements Change {
+  private record FreeDetachedChange(MemoryAdmission admission, int workLimit) implements Change {
     @Override
     public byte[] plan(CallContext context, long timeMillis, EditBuilder edit) {
-      edit.freeDetached(workLimit);
+      if (edit.getSnapshots().hasSnapshots() && !admission.admitsBackgroundGrowth()) {
+        edit.freeUnsharedSubtree(workLimit);
+      } else {
+        edit.freeDetached(workLimit);
+      }
       return Outcomes.EMPTY;
     }
 

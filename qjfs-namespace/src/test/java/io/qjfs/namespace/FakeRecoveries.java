@@ -3,6 +3,7 @@ package io.qjfs.namespace;
 import io.qjfs.blocks.node.StoredAddresses;
 import io.qjfs.blocks.node.StoredProcesses;
 import io.qjfs.blocks.recovery.BlockRecoveries;
+import io.qjfs.blocks.recovery.CopySources;
 import io.qjfs.blocks.recovery.RecoveryDecision;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,7 +20,7 @@ public final class FakeRecoveries implements BlockRecoveries {
 
   @Override
   public List<RecoveryDecision> collectDecisions(
-      StoredAddresses storedAddresses, StoredProcesses storedProcesses) {
+      StoredAddresses storedAddresses, StoredProcesses storedProcesses, CopySources copySources) {
     List<RecoveryDecision> result = List.copyOf(decisions);
     decisions.clear();
     return result;

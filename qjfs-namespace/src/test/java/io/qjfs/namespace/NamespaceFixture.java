@@ -32,10 +32,12 @@ import io.qjfs.store.inode.MemoryUsage;
 import io.qjfs.store.inode.NamespaceView;
 import io.qjfs.store.inode.PathHint;
 import io.qjfs.store.version.NamespaceReader;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.AddBlockResponseProto;
 import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.ClientNamenodeProtocol;
 import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.CreateResponseProto;
@@ -66,8 +68,10 @@ public final class NamespaceFixture implements AutoCloseable {
 
   public final ClientMethods methods;
 
-  private final NamespaceStore store = createStore();
-  private final ReplayChecker replayChecker = new ReplayChecker(store, createStore());
+  public final IndexedBlocks indexedBlocks = new IndexedBlocks();
+  private final NamespaceStore store = createStore(indexedBlocks);
+  private final ReplayChecker replayChecker =
+      new ReplayChecker(store, createStore(new IndexedBlocks()));
   private final NamespaceReader reader = store.newReader();
   private final CallContext context;
   private final EditBuilder edit = new EditBuilder();
@@ -92,14 +96,7 @@ public final class NamespaceFixture implements AutoCloseable {
     context = methods.newContext();
   }
 
-  private static NamespaceStore createStore() {
-    BlockListener blockIndex =
-        new BlockListener() {
-          @Override
-          public int getIndexBytesPerBlock(int replication) {
-            return 4 * replication;
-          }
-        };
+  private static NamespaceStore createStore(BlockListener blockIndex) {
     return NamespaceStore.createEmpty(
         1L << 30, blockIndex, new InodeAttributes("root", "supergroup", 0777, 0, 0));
   }
@@ -148,6 +145,16 @@ public final class NamespaceFixture implements AutoCloseable {
 
   public NamespaceView getView() {
     return store.getLatestView();
+  }
+
+  public NamespaceStore getStore() {
+    return store;
+  }
+
+  /** Applies a change without committing it. Call it again, or roll the store back. */
+  public void applyUncommitted(Change change) throws RemoteError {
+    planChange(change);
+    store.apply(edit.getPrimitives());
   }
 
   long getDigest() {
@@ -261,6 +268,16 @@ public final class NamespaceFixture implements AutoCloseable {
     replayChecker.addEdit(edit.getPrimitives());
     assertThat(usage.getOpenFileBytes()).isLessThanOrEqualTo(maxOpenFileBytes);
     assertThat(usage.getBlockIndexBytes()).isLessThanOrEqualTo(maxIndexBytes);
+  }
+
+  public void commitEdit(Consumer<EditBuilder> builder) {
+    builder.accept(edit.reset(getView()));
+    applyEdit();
+  }
+
+  /** Restarts the standby that replays this fixture's edits, from a checkpoint. */
+  public void reloadReplica() throws IOException {
+    replayChecker.reloadReplica();
   }
 
   public void setFeatureLevel(FeatureLevel level) {

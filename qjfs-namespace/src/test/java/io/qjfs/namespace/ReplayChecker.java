@@ -2,9 +2,13 @@ package io.qjfs.namespace;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.qjfs.store.NamespaceLoader;
 import io.qjfs.store.NamespaceStore;
 import io.qjfs.store.inode.NamespaceView;
+import io.qjfs.store.replay.CompactedEdits;
+import io.qjfs.store.snapshot.NamespaceSnapshot;
 import java.io.ByteArrayOutputStream;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Random;
 
@@ -13,7 +17,7 @@ final class ReplayChecker implements AutoCloseable {
   private static final int MEAN_GROUP_EDIT_COUNT = 500;
 
   private final NamespaceStore writer;
-  private final NamespaceStore replica;
+  private NamespaceStore replica;
   private final ByteArrayOutputStream pendingEdits = new ByteArrayOutputStream();
   private final Random random = new Random(1);
 
@@ -34,8 +38,24 @@ final class ReplayChecker implements AutoCloseable {
     }
   }
 
+  void reloadReplica() throws IOException {
+    replayAndCompare();
+    try (NamespaceStore old = replica;
+        NamespaceSnapshot pinned = old.pinSnapshot();
+        NamespaceLoader loader = NamespaceStore.newLoader(1L << 30, new IndexedBlocks())) {
+      pinned.writeChunks(loader, 1);
+      replica = loader.finishLoad(pinned.getTxid(), 1);
+    }
+  }
+
   private void replayAndCompare() {
-    replica.replayEdits(replica.compactEdits(ByteBuffer.wrap(pendingEdits.toByteArray())));
+    ByteBuffer primitives = ByteBuffer.wrap(pendingEdits.toByteArray());
+    CompactedEdits compacted = replica.compactEdits(primitives);
+    if (replica.canReplay(compacted)) {
+      replica.replayEdits(compacted);
+    } else {
+      replica.applyCommittedEdit(primitives);
+    }
     pendingEdits.reset();
     long txid = writer.getPublishedTxid();
     assertThat(replica.sealVersion(txid))
@@ -48,7 +68,7 @@ final class ReplayChecker implements AutoCloseable {
 
   @Override
   public void close() {
-    try (replica) {
+    try (NamespaceStore _ = replica) {
       replayAndCompare();
     }
   }

@@ -6,6 +6,7 @@ import static io.qjfs.namespace.NamespaceFixture.ROOT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 
+import io.qjfs.common.FeatureLevel;
 import io.qjfs.namespace.call.Change;
 import io.qjfs.namespace.call.ChangeMethod;
 import io.qjfs.namespace.lease.RequestGenerator;
@@ -63,6 +64,15 @@ class RequestFuzzTest {
         NamespaceFixture.getClientMethodNames().stream()
             .filter(name -> namespace.findMethod(name) != null)
             .forEach(supported::add);
+        sendRandomRequests(namespace, seed, List.copyOf(supported), succeeded);
+      }
+    }
+    for (int seed = 0; seed < 2; seed++) {
+      try (NamespaceFixture namespace = new NamespaceFixture()) {
+        namespace.setFeatureLevel(FeatureLevel.LATEST);
+        namespace.makeDirectory(ALICE, "/a", 0777);
+        namespace.callMethod(ROOT, "allowSnapshot", "snapshotRoot: '/a'");
+        namespace.callMethod(ROOT, "createSnapshot", "snapshotRoot: '/a' snapshotName: 'a'");
         sendRandomRequests(namespace, seed, List.copyOf(supported), succeeded);
       }
     }

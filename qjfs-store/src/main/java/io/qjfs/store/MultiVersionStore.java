@@ -97,6 +97,16 @@ final class MultiVersionStore implements NamespaceStore {
   }
 
   @Override
+  public boolean canReplay(CompactedEdits edits) {
+    return replayer.canReplay(edits);
+  }
+
+  @Override
+  public boolean hasSnapshotHistory() {
+    return registry.getPublished().counters().hasSnapshotHistory;
+  }
+
+  @Override
   public void replayEdits(CompactedEdits edits) {
     registry.checkOpen();
     checkVersionsPublished();

@@ -91,6 +91,14 @@ public interface NamespaceStore extends AutoCloseable {
    */
   CompactedEdits compactEdits(ByteBuffer primitives);
 
+  /** Returns false if snapshots rule out {@link #replayEdits} as the next change. */
+  boolean canReplay(CompactedEdits edits);
+
+  /**
+   * Returns whether {@link #canReplay} is false for any edits in the published version. Any thread.
+   */
+  boolean hasSnapshotHistory();
+
   /**
    * Has the effect of {@link #apply} for each of the edits, in less time. They must be committed,
    * because this call reports their block changes. Every sealed version must be published.

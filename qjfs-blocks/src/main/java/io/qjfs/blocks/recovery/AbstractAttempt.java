@@ -8,6 +8,7 @@ import io.qjfs.blocks.node.StoredProcesses;
 import io.qjfs.blocks.recovery.RecoveryDecision.Action;
 import io.qjfs.blocks.recovery.RecoveryHolder.Condition;
 import io.qjfs.protocol.auth.Caller;
+import io.qjfs.store.history.BlockCopy;
 import io.qjfs.store.inode.BlockConstruction;
 import java.util.ArrayList;
 import java.util.List;
@@ -25,6 +26,9 @@ abstract sealed class AbstractAttempt permits RecoveryAttempt, GroupRecoveryAtte
   final long[] targetKeys;
   final List<RecoveryHolder> holders = new ArrayList<>(BlockRecord.INLINE_REPLICA_COUNT);
   boolean isForced;
+
+  /** Set before the first command, if the replicas are copied from a block of a snapshot. */
+  @Nullable BlockCopy copy;
 
   AbstractAttempt(
       NodeRegistry registry,

@@ -16,7 +16,13 @@ public interface BlockRecoveries {
 
   /** Returns the decisions that are due. Each recurs until its edit is committed. */
   List<RecoveryDecision> collectDecisions(
-      StoredAddresses storedAddresses, StoredProcesses storedProcesses);
+      StoredAddresses storedAddresses, StoredProcesses storedProcesses, CopySources copySources);
+
+  /** The same for a namespace without snapshots. */
+  default List<RecoveryDecision> collectDecisions(
+      StoredAddresses storedAddresses, StoredProcesses storedProcesses) {
+    return collectDecisions(storedAddresses, storedProcesses, CopySources.NONE);
+  }
 
   /**
    * Returns what a recovery waits for, or null if this epoch has begun it and it is not overdue.

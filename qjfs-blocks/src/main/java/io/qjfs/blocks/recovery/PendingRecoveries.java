@@ -12,6 +12,7 @@ import io.qjfs.blocks.wire.InternalIds;
 import io.qjfs.protocol.auth.Caller;
 import io.qjfs.protocol.wire.ErrorType;
 import io.qjfs.protocol.wire.RemoteError;
+import io.qjfs.store.history.BlockCopy;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -21,7 +22,6 @@ import java.util.Map;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.BiConsumer;
 import java.util.function.Function;
 import org.agrona.collections.LongHashSet;
 import org.apache.hadoop.hdfs.protocol.proto.DatanodeProtocolProtos.CommitBlockSynchronizationRequestProto;
@@ -36,6 +36,12 @@ public final class PendingRecoveries implements BlockRecoveries {
 
   private static final int MAX_EVALUATIONS_PER_CALL = 1000;
   private static final int EVALUATIONS_PER_HEARTBEAT = 4;
+
+  /** Receives a command. With a {@code copy}, the holder truncates a copy of that replica. */
+  @FunctionalInterface
+  public interface CommandSink {
+    void addRecovery(BlockRecord block, StorageNode holder, @Nullable BlockCopy copy);
+  }
 
   private record ScheduledAttempt(AbstractAttempt attempt, long dueMillis) {}
 
@@ -57,6 +63,9 @@ public final class PendingRecoveries implements BlockRecoveries {
 
   /** The blocks whose recovery was forced before this epoch has resumed it. */
   private final LongHashSet forcedBlockIds = new LongHashSet();
+
+  /** The result of a copy names its source block, which no other block is copied from. */
+  private final Map<Long, Long> copiesBySource = new HashMap<>();
 
   private final BlockRecord block = new BlockRecord();
   private final AtomicBoolean hasLostAppends = new AtomicBoolean();
@@ -105,6 +114,10 @@ public final class PendingRecoveries implements BlockRecoveries {
     ScheduledAttempt scheduled = attemptsByBlock.remove(blockId);
     if (scheduled != null) {
       scheduled.attempt().cancelQueuedCommands();
+      BlockCopy copy = scheduled.attempt().copy;
+      if (copy != null) {
+        copiesBySource.remove(copy.sourceBlockId());
+      }
     }
   }
 
@@ -132,8 +145,7 @@ public final class PendingRecoveries implements BlockRecoveries {
     return queue != null && queue.hasDueBlocks();
   }
 
-  public synchronized void collectCommands(
-      StorageNode node, BiConsumer<BlockRecord, StorageNode> commandSink) {
+  public synchronized void collectCommands(StorageNode node, CommandSink commandSink) {
     // Only the first report of a process shows what the restart has done to its replicas.
     NodeReportState reports = node.getReports();
     // The entries of a copied process may be outdated.
@@ -151,7 +163,7 @@ public final class PendingRecoveries implements BlockRecoveries {
       long blockId = queue.removeFirstBlock();
       AbstractAttempt attempt = findAttempt(InternalIds.getRowId(blockId));
       if (attempt != null && loadBlock(blockId, attempt) && attempt.tryBeginCommand(block, node)) {
-        commandSink.accept(block, node);
+        commandSink.addRecovery(block, node, attempt.copy);
       }
     }
   }
@@ -159,7 +171,8 @@ public final class PendingRecoveries implements BlockRecoveries {
   /** Records the result of a command of {@link #collectCommands}. */
   public synchronized void recordResult(
       CommitBlockSynchronizationRequestProto result, Caller sender) throws RemoteError {
-    long replicaId = result.getBlock().getBlockId();
+    long namedId = result.getBlock().getBlockId();
+    long replicaId = copiesBySource.getOrDefault(namedId, namedId);
     long blockId = InternalIds.getRowId(replicaId);
     long nodeIndex = result.getBlock().getNumBytes();
     long length = result.getDeleteBlock() ? 0 : result.getNewLength();
@@ -178,11 +191,11 @@ public final class PendingRecoveries implements BlockRecoveries {
 
   @Override
   public List<RecoveryDecision> collectDecisions(
-      StoredAddresses storedAddresses, StoredProcesses storedProcesses) {
+      StoredAddresses storedAddresses, StoredProcesses storedProcesses, CopySources copySources) {
     List<RecoveryDecision> decisions = new ArrayList<>();
     int count = 0;
     while (count < MAX_EVALUATIONS_PER_CALL
-        && evaluateNextAttempt(storedAddresses, storedProcesses, decisions)) {
+        && evaluateNextAttempt(storedAddresses, storedProcesses, copySources, decisions)) {
       count++;
     }
     return decisions;
@@ -192,6 +205,7 @@ public final class PendingRecoveries implements BlockRecoveries {
   private synchronized boolean evaluateNextAttempt(
       StoredAddresses storedAddresses,
       StoredProcesses storedProcesses,
+      CopySources copySources,
       List<RecoveryDecision> decisions) {
     long nowMillis = clock.getTimeMillis();
     Map.Entry<Long, ScheduledAttempt> entry = attemptsByBlock.firstEntry();
@@ -205,7 +219,12 @@ public final class PendingRecoveries implements BlockRecoveries {
     if (!index.snapshotBlock(blockId, block) || !block.isUnderRecovery()) {
       removeAttempt(blockId);
       resumedBlockIds.remove(blockId);
-    } else if (block.recoveryId == attempt.getRecoveryId()) {
+    } else if (block.recoveryId == attempt.getRecoveryId() && copySources.knowsBlock(blockId)) {
+      BlockCopy copy = copySources.findCopy(blockId);
+      if (copy != null) {
+        attempt.copy = copy;
+        copiesBySource.put(copy.sourceBlockId(), blockId);
+      }
       RecoveryDecision decision =
           attempt.findDecision(
               block, blockId <= lastInheritedBlockId, storedAddresses, storedProcesses);

@@ -12,6 +12,7 @@ import io.qjfs.blocks.wire.InternalIds;
 import io.qjfs.blocks.wire.LocatedBlockEncoder;
 import io.qjfs.common.StripeLayout;
 import io.qjfs.protocol.wire.ProtoWriter;
+import io.qjfs.store.history.BlockCopy;
 import io.qjfs.store.inode.BlockConstruction;
 import java.util.Collections;
 import java.util.List;
@@ -143,11 +144,16 @@ public final class NodeCommands {
    * repeats the command's {@code numBytes}, which a DataNode does not use. That field therefore
    * carries the node's index.
    */
-  public void addRecovery(BlockRecord block, StorageNode holder) {
+  public void addRecovery(BlockRecord block, StorageNode holder, @Nullable BlockCopy copy) {
     var encoder = new LocatedBlockEncoder();
     encoder.resetLocations().add(holder.getLocation().encodedInfo());
     encoder.encodeBlock(
-        pool.getEncodedId(), block.blockId, block.generationStamp, holder.getIndex(), 0, false);
+        pool.getEncodedId(),
+        copy == null ? block.blockId : copy.sourceBlockId(),
+        copy == null ? block.generationStamp : copy.sourceStamp(),
+        holder.getIndex(),
+        0,
+        false);
     int start = ProtoWriter.beginMessage(recoveries, BlockRecoveryCommandProto.BLOCKS_FIELD_NUMBER);
     ProtoWriter.writeVarintField(
         recoveries, RecoveringBlockProto.NEWGENSTAMP_FIELD_NUMBER, block.recoveryId);

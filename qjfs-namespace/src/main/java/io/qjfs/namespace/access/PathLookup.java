@@ -11,6 +11,8 @@ import io.qjfs.protocol.auth.Caller;
 import io.qjfs.protocol.wire.ErrorType;
 import io.qjfs.protocol.wire.RemoteError;
 import io.qjfs.store.edit.EditBuilder;
+import io.qjfs.store.history.HistoryReader;
+import io.qjfs.store.history.SnapshotView;
 import io.qjfs.store.inode.Inode;
 import io.qjfs.store.inode.InodeAttributes;
 import io.qjfs.store.inode.NamespaceView;
@@ -45,6 +47,11 @@ public final class PathLookup {
   private boolean hasFileAsAncestor;
   private @Nullable RemoteError traversalError;
   private long preparedVersion;
+
+  /** Whether the path leads into a {@code .snapshot} although the call may not read there. */
+  private boolean isSnapshotRefused;
+
+  private boolean isSnapshotList;
 
   // What prepareParent found, so that the sequencer loads neither the path nor the caller. Cleared
   // when the path is resolved again.
@@ -117,7 +124,30 @@ public final class PathLookup {
       startAtRoot(context, result);
     }
     resolveAncestor(view, result);
-    return resolveLastName(view, result);
+    Inode inode = resolveLastName(view, result);
+    isSnapshotRefused = false;
+    if (inode == null && isSnapshotListNext(view)) {
+      inode = resolveSnapshotPath(context, result);
+    }
+    isSnapshotList = inode != null && SnapshotView.isSnapshotList(context.getView(), inode);
+    return inode;
+  }
+
+  /** Requires that the name after the ancestor is missing. */
+  private boolean isSnapshotListNext(NamespaceView view) {
+    return validLastName == null
+        && path.isSnapshotName(ancestorDepth + 1)
+        && HistoryReader.findSnapshots(view, ancestor) != null;
+  }
+
+  private @Nullable Inode resolveSnapshotPath(CallContext context, Inode result) {
+    if (!context.mayReadSnapshots()) {
+      isSnapshotRefused = true;
+      return null;
+    }
+    context.enterSnapshotView(/* listsSnapshots= */ false);
+    resolveAncestor(context.getView(), result);
+    return resolveLastName(context.getView(), result);
   }
 
   private void startAtRoot(CallContext context, Inode scratch) {
@@ -265,12 +295,24 @@ public final class PathLookup {
       throw new RemoteError(
           notDirectoryType, path.formatPrefix(ancestorDepth + 1) + " (is not a directory)");
     }
+    if (isSnapshotRefused) {
+      throw new RemoteError(
+          ErrorType.SNAPSHOT_ACCESS_CONTROL,
+          "Modification on a read-only snapshot is disallowed: " + path);
+    }
   }
 
   /** Returns the inode, in {@link CallContext#inode}, or null if it does not exist. */
   public @Nullable Inode findInode(CallContext context) throws RemoteError {
     Inode inode = resolvePath(context, context.inode);
     checkTraversal();
+    return inode;
+  }
+
+  /** Like {@link #findInode}, with {@code ParentNotDirectoryException} for a path below a file. */
+  public @Nullable Inode findInodeBelowDirectory(CallContext context) throws RemoteError {
+    Inode inode = resolvePath(context, context.inode);
+    checkTraversal(ErrorType.PARENT_NOT_DIRECTORY);
     return inode;
   }
 
@@ -311,8 +353,14 @@ public final class PathLookup {
     }
   }
 
+  /** Returns whether the path names the {@code .snapshot} of a snapshottable directory. */
+  public boolean isSnapshotList() {
+    return isSnapshotList;
+  }
+
+  /** As in HDFS, a {@code .snapshot} is no inode: it has only a status and a listing. */
   public Inode requireInode(@Nullable Inode inode) throws RemoteError {
-    if (inode == null) {
+    if (inode == null || isSnapshotList) {
       throw new RemoteError(ErrorType.FILE_NOT_FOUND, "File does not exist: " + path);
     }
     return inode;
@@ -324,6 +372,14 @@ public final class PathLookup {
       throw new RemoteError(ErrorType.FILE_NOT_FOUND, "Path is not a file: " + path);
     }
     return file;
+  }
+
+  public Inode requireDirectory(@Nullable Inode inode) throws RemoteError {
+    Inode directory = requireInode(inode);
+    if (!directory.isDirectory()) {
+      throw new RemoteError(ErrorType.PATH_IS_NOT_DIRECTORY, path + " is not a directory");
+    }
+    return directory;
   }
 
   public void requireParent() throws RemoteError {

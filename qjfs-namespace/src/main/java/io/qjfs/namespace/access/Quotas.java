@@ -5,6 +5,10 @@ import io.qjfs.namespace.attribute.Quota;
 import io.qjfs.namespace.call.CallContext;
 import io.qjfs.protocol.wire.ErrorType;
 import io.qjfs.protocol.wire.RemoteError;
+import io.qjfs.store.history.HistoryReader;
+import io.qjfs.store.history.SnapshotCoverage;
+import io.qjfs.store.history.SnapshotUsage;
+import io.qjfs.store.history.SnapshotView;
 import io.qjfs.store.inode.Inode;
 import io.qjfs.store.inode.NamespaceView;
 import io.qjfs.store.inode.Summary;
@@ -24,8 +28,13 @@ public final class Quotas {
   }
 
   /** Checks an overwrite, which fails if a name quota is already exceeded. */
-  public static void checkOverwrite(CallContext context, PathLookup lookup) throws RemoteError {
-    checkAncestors(context, lookup, 0, new Growth(1, 1, 0));
+  public static void checkOverwrite(
+      CallContext context, PathLookup lookup, Inode replaced, SnapshotCoverage snapshots)
+      throws RemoteError {
+    if (lookup.hasQuota()) {
+      checkAncestors(
+          context, lookup, 0, new Growth(snapshots.isLocationInSnapshot(replaced) ? 0 : 1, 1, 0));
+    }
   }
 
   /** Checks a rename. It changes the usage only of directories below the common ancestor. */
@@ -98,7 +107,7 @@ public final class Quotas {
       return;
     }
     Quota quota = InodeExtension.decodeQuota(extension);
-    Summary usage = context.getView().getSummary(directory);
+    Summary usage = summarizeInode(context.getView(), context.scratchInode);
     long nameCount = countNames(usage) - growth.removedNames();
     if (exceedsLimit(quota.nameLimit(), nameCount, growth.addedNames())) {
       throw new RemoteError(
@@ -119,10 +128,19 @@ public final class Quotas {
     return limit != Quota.UNLIMITED && delta > 0 && usage > limit - delta;
   }
 
+  /** Includes what snapshots keep of the inodes that were removed from the subtree. */
   public static Summary summarizeInode(NamespaceView view, Inode inode) {
-    return inode.isDirectory()
-        ? view.getSummary(inode.getDirectory())
-        : new Summary(1, 0, inode.getLength(), inode.getSpaceConsumed());
+    Summary current =
+        inode.isDirectory()
+            ? view.getSummary(inode.getDirectory())
+            : new Summary(1, 0, inode.getLength(), inode.getSpaceConsumed());
+    return view.hasUsedSnapshots() ? getSnapshotUsage(view, inode).addTo(current) : current;
+  }
+
+  public static SnapshotUsage getSnapshotUsage(NamespaceView view, Inode inode) {
+    return SnapshotView.isBelowSnapshots(view, inode)
+        ? SnapshotUsage.ZERO
+        : HistoryReader.getUsage(view, inode);
   }
 
   public static long countNames(Summary summary) {

@@ -51,7 +51,7 @@ public final class AccessTimeChange implements Change {
               directory, entries, offset + NAME_OFFSET, getNameLength(entries, offset), file)
           && AccessQueue.computeFingerprint(file) == fields.getLong(offset + FINGERPRINT_OFFSET)
           && file.getAccessTime() < timeMillis) {
-        edit.setTimes(file, file.getModificationTime(), timeMillis);
+        edit.recordAccess(file, timeMillis);
       }
     }
     return Outcomes.EMPTY;

@@ -7,6 +7,7 @@ import io.qjfs.namespace.request.NamespaceOptions;
 import io.qjfs.namespace.request.NotReadyException;
 import io.qjfs.protocol.auth.Caller;
 import io.qjfs.protocol.wire.RemoteError;
+import io.qjfs.store.history.SnapshotView;
 import io.qjfs.store.inode.Inode;
 import io.qjfs.store.inode.NamespaceView;
 import io.qjfs.store.inode.PathHint;
@@ -35,6 +36,7 @@ public final class CallContext {
   private @Nullable PathHint pathHint;
   private boolean waitingAllowed;
   private boolean isStandbyRead;
+  private boolean mayReadSnapshots;
   private boolean mayRunLong = true;
   private long waitedNanos;
   private long callKey;
@@ -47,6 +49,7 @@ public final class CallContext {
   public CallContext reset(NamespaceView view, boolean waitingAllowed) {
     pathHint = null;
     isStandbyRead = false;
+    mayReadSnapshots = false;
     this.view = view;
     this.waitingAllowed = waitingAllowed;
     return this;
@@ -56,6 +59,22 @@ public final class CallContext {
   public void markStandbyRead() {
     isStandbyRead = true;
     waitingAllowed = true;
+  }
+
+  /** Lets the paths of the current call lead into snapshots. Cleared by {@link #reset}. */
+  public void allowSnapshotReads() {
+    mayReadSnapshots = true;
+  }
+
+  public boolean mayReadSnapshots() {
+    return mayReadSnapshots;
+  }
+
+  /** Extends the view by the snapshots; see {@link SnapshotView} for {@code listsSnapshots}. */
+  public void enterSnapshotView(boolean listsSnapshots) {
+    if (!(view instanceof SnapshotView)) {
+      view = new SnapshotView(getView(), listsSnapshots);
+    }
   }
 
   public boolean isStandbyRead() {

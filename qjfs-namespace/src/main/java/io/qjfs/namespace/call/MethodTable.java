@@ -23,7 +23,14 @@ public class MethodTable {
   }
 
   public void registerRead(String name, ReadMethod method) {
-    register(Protocols.CLIENT, name, method);
+    register(
+        Protocols.CLIENT,
+        name,
+        (ReadMethod)
+            (context, caller, request, reply) -> {
+              context.allowSnapshotReads();
+              method.execute(context, caller, request, reply);
+            });
   }
 
   public void registerChange(String name, ChangeMethod.RequestParser parser) {

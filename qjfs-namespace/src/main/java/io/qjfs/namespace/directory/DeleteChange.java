@@ -1,6 +1,7 @@
 package io.qjfs.namespace.directory;
 
 import io.qjfs.namespace.access.PathChange;
+import io.qjfs.namespace.access.SnapshotRules;
 import io.qjfs.namespace.call.CallContext;
 import io.qjfs.namespace.request.ChangeDescription;
 import io.qjfs.namespace.request.MessageFields;
@@ -52,6 +53,7 @@ final class DeleteChange extends PathChange {
     if (lookup.getDepth() == 0) {
       return Outcomes.FALSE;
     }
+    SnapshotRules.checkRemoval(context.getView(), lookup, inode);
     edit.remove(inode, timeMillis);
     return Outcomes.TRUE;
   }

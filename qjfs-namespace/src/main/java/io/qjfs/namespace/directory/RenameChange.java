@@ -3,6 +3,7 @@ package io.qjfs.namespace.directory;
 import io.qjfs.namespace.access.PathChange;
 import io.qjfs.namespace.access.PathLookup;
 import io.qjfs.namespace.access.Quotas;
+import io.qjfs.namespace.access.SnapshotRules;
 import io.qjfs.namespace.call.CallContext;
 import io.qjfs.namespace.request.ChangeDescription;
 import io.qjfs.namespace.request.MessageFields;
@@ -87,6 +88,10 @@ abstract class RenameChange extends PathChange {
       long timeMillis,
       EditBuilder edit)
       throws RemoteError {
+    if (replaced != null) {
+      SnapshotRules.checkRemoval(context.getView(), target, replaced);
+    }
+    SnapshotRules.checkMove(context.getView(), inode, target);
     InodeCreator.checkNameLength(target, target.getDepth());
     if (target.getAncestor() != lookup.getAncestor()) {
       inodeCreator.checkEntryCount(context, target);
@@ -137,6 +142,7 @@ abstract class RenameChange extends PathChange {
       if (source == null || lookup.getDepth() == 0) {
         return Outcomes.FALSE;
       }
+      SnapshotRules.checkRemoval(context.getView(), lookup, source);
       if (isTargetInSource) {
         return target.getDepth() == lookup.getDepth() ? Outcomes.TRUE : Outcomes.FALSE;
       }
@@ -180,6 +186,9 @@ abstract class RenameChange extends PathChange {
       Inode source = lookup.requireInode(found);
       if (movesToTrash || entersTrash(context, source, destination)) {
         subtreeChecker.checkRemoval(context, lookup, source, preparedCheck);
+      }
+      if (lookup.getDepth() > 0) {
+        SnapshotRules.checkRemoval(context.getView(), lookup, source);
       }
       checkPaths();
       if (existing != null) {

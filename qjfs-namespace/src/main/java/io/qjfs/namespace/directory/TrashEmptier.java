@@ -2,6 +2,7 @@ package io.qjfs.namespace.directory;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.qjfs.namespace.access.SnapshotRules;
 import io.qjfs.namespace.call.AccessChangeLog;
 import io.qjfs.namespace.call.BackgroundTask;
 import io.qjfs.namespace.call.CallContext;
@@ -230,7 +231,8 @@ public final class TrashEmptier implements BackgroundTask {
                 lastName[0] = entry.getName();
                 ZonedDateTime timestamp = parseTimestamp(entry);
                 if (timestamp != null && isExpired(timestamp, cutoff)) {
-                  if (entry.getModificationTime() < deletionCutoffMillis) {
+                  if (entry.getModificationTime() < deletionCutoffMillis
+                      && !SnapshotRules.containsSnapshots(view, entry)) {
                     edit.remove(entry, timeMillis);
                     addAction("delete", lastName[0], null);
                   }
@@ -249,7 +251,8 @@ public final class TrashEmptier implements BackgroundTask {
       byte[] newName = NAME_FORMAT.format(now).getBytes(UTF_8);
       if (!hasRecentTimestamp[0]
           && !view.lookup(trash, newName, context.inode)
-          && view.lookup(trash, CURRENT_NAME, context.inode)) {
+          && view.lookup(trash, CURRENT_NAME, context.inode)
+          && !SnapshotRules.containsSnapshots(view, context.inode)) {
         accessChanges.recordDirectory(view, trash);
         accessChanges.recordSubtree(view, context.inode);
         recordCheckpointTime(context.inode, timeMillis, edit);

@@ -110,11 +110,7 @@ final class AddBlockChange extends BlockCommitChange {
     if (targetKeys.length == 0) {
       targetKeys = chooseTargets(file);
     }
-    if (!blocks.areNextIdsUnused(context.getView().getLastBlockId())) {
-      throw new RemoteError(
-          ErrorType.RETRIABLE,
-          "The first block after a restore or forced claim waits for the storage nodes' reports");
-    }
+    checkNextIds(blocks, context.getView());
     long offset = file.getLength();
     if (finishedBlock != null && file.getConstruction() != null) {
       LeasedFile.commitLastBlock(file, finishedBlock, edit);
@@ -139,6 +135,14 @@ final class AddBlockChange extends BlockCommitChange {
       ProcessRecords.storeProcesses(blocks, context.getView(), targetKeys, edit);
     }
     return encodeOutcome(blockId, generationStamp, offset, targetKeys);
+  }
+
+  static void checkNextIds(BlockService blocks, NamespaceView view) throws RemoteError {
+    if (!blocks.areNextIdsUnused(view.getLastBlockId())) {
+      throw new RemoteError(
+          ErrorType.RETRIABLE,
+          "The first block after a restore or forced claim waits for the storage nodes' reports");
+    }
   }
 
   /** {@code append} returns no block if the last one is full, so the client cannot name it. */

@@ -5,6 +5,7 @@ import static io.qjfs.protocol.wire.ProtoMessages.parseMessage;
 import io.qjfs.namespace.access.PathChange;
 import io.qjfs.namespace.access.PathLookup;
 import io.qjfs.namespace.access.Quotas;
+import io.qjfs.namespace.access.SnapshotRules;
 import io.qjfs.namespace.attribute.Permissions;
 import io.qjfs.namespace.call.CallContext;
 import io.qjfs.namespace.lease.RollbackRepair;
@@ -16,6 +17,7 @@ import io.qjfs.protocol.auth.Caller;
 import io.qjfs.protocol.wire.ErrorType;
 import io.qjfs.protocol.wire.RemoteError;
 import io.qjfs.store.edit.EditBuilder;
+import io.qjfs.store.history.SnapshotCoverage;
 import io.qjfs.store.inode.Inode;
 import java.util.ArrayList;
 import java.util.List;
@@ -77,7 +79,12 @@ final class ConcatChange extends PathChange {
     long spaceDelta = 0;
     long extensionBytes = 0;
     for (ByteString source : decodeSources()) {
-      Inode file = getSource(context, lookup.createRelatedLookup(PathName.parse(source)), target);
+      Inode file =
+          getSource(
+              context,
+              lookup.createRelatedLookup(PathName.parse(source)),
+              target,
+              edit.getSnapshots());
       files.add(file);
       extensionBytes += file.getExtension().length;
       Limits.checkRange("sourceAclAndXattrBytes", extensionBytes, 0, MAX_SOURCE_EXTENSION_BYTES);
@@ -99,7 +106,9 @@ final class ConcatChange extends PathChange {
     return Outcomes.EMPTY;
   }
 
-  private Inode getSource(CallContext context, PathLookup source, Inode target) throws RemoteError {
+  private Inode getSource(
+      CallContext context, PathLookup source, Inode target, SnapshotCoverage snapshots)
+      throws RemoteError {
     Inode found = source.resolvePath(context, new Inode());
     source.checkTraversal();
     if (found != null) {
@@ -107,6 +116,9 @@ final class ConcatChange extends PathChange {
     }
     source.checkRemoval(null);
     Inode file = source.requireFile(found);
+    if (file.getParent() == target.getParent()) {
+      SnapshotRules.checkConcatSource(context.getView(), snapshots, source, file);
+    }
     if (file.getParent() != target.getParent() || file.getId() == target.getId()) {
       throw createError(source, "is not another file in the target's directory");
     }

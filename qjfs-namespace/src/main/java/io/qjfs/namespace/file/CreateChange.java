@@ -125,7 +125,7 @@ final class CreateChange extends PathChange {
     if (existing == null) {
       inodeCreator.checkNewNames(context, lookup);
     } else {
-      Quotas.checkOverwrite(context, lookup);
+      Quotas.checkOverwrite(context, lookup, existing, edit.getSnapshots());
       edit.remove(existing, timeMillis);
     }
     return addFile(context, timeMillis, edit);

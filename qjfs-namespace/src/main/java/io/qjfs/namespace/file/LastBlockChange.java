@@ -10,6 +10,7 @@ import io.qjfs.protocol.wire.ErrorType;
 import io.qjfs.protocol.wire.RemoteError;
 import io.qjfs.store.edit.EditBuilder;
 import io.qjfs.store.inode.Inode;
+import io.qjfs.store.inode.NamespaceView;
 import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.ExtendedBlockProto;
 import org.apache.hadoop.thirdparty.protobuf.ByteString;
 
@@ -28,7 +29,8 @@ abstract class LastBlockChange extends GuardedChange {
       throws RemoteError {
     block.checkPool(blocks);
     Inode file = context.inode;
-    if (!context.getView().readFileOfIncompleteBlock(block.blockId(), file)) {
+    if (!context.getView().readFileOfIncompleteBlock(block.blockId(), file)
+        || file.getParent() == NamespaceView.NO_DIRECTORY) {
       throw new RemoteError(ErrorType.IO, block + " is not the incomplete block of an open file");
     }
     return planBlockEdit(context, file, timeMillis, edit);

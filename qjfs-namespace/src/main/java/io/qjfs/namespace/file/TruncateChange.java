@@ -15,6 +15,7 @@ import io.qjfs.namespace.request.ChangeDescription;
 import io.qjfs.namespace.request.NotReadyException;
 import io.qjfs.namespace.request.Outcomes;
 import io.qjfs.namespace.request.PathName;
+import io.qjfs.namespace.storage.NodeAddresses;
 import io.qjfs.namespace.storage.ReplicaWaits;
 import io.qjfs.protocol.auth.Caller;
 import io.qjfs.protocol.wire.ErrorType;
@@ -23,6 +24,7 @@ import io.qjfs.store.edit.EditBuilder;
 import io.qjfs.store.inode.BlockConstruction;
 import io.qjfs.store.inode.Inode;
 import io.qjfs.store.inode.InodeAttributes;
+import io.qjfs.store.inode.NamespaceView;
 import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.TruncateRequestProto;
 
 /** {@code truncate}. Within a block it returns false, and a block recovery closes the file. */
@@ -68,6 +70,9 @@ final class TruncateChange extends PathChange {
       RetainedBlocks retained = findRetainedBlocks(file);
       if (retained.excessBytes() > 0) {
         replicaWaits.waitForHolder(context, file.getBlockId(retained.count() - 1));
+        context.waitUntil(
+            !context.getView().hasUsedSnapshots()
+                || blocks.areNextIdsUnused(context.getView().getLastBlockId()));
       }
     }
   }
@@ -120,6 +125,11 @@ final class TruncateChange extends PathChange {
     long spaceConsumed =
         (newLength + Math.max(0, attributes.getBlockSize() - blockLength))
             * attributes.getReplication();
+    for (int dropped = index;
+        dropped < file.getBlockCount() && edit.getSnapshots().isBlockShared(file, dropped);
+        dropped++) {
+      spaceConsumed += attributes.computeBlockSpace(file.getBlockLength(dropped), true);
+    }
     Quotas.checkGrowth(context, lookup, 0, spaceConsumed - file.getSpaceConsumed());
     var truncation =
         new BlockConstruction(
@@ -127,10 +137,32 @@ final class TruncateChange extends PathChange {
             BlockReopening.computeNextStamp(blocks, context.getView(), file, index, blockLength),
             retained.excessBytes(),
             BlockReopening.getSourceKeys(blocks, lookup.getPath(), file.getBlockId(index)));
-    edit.updateLastBlock(
-        file.getId(), file.getBlockGenerationStamp(index), blockLength, truncation);
+    long generationStamp = file.getBlockGenerationStamp(index);
+    if (edit.getSnapshots().isBlockShared(file, index)) {
+      generationStamp = NamespaceView.INITIAL_GENERATION_STAMP;
+      replaceByCopy(context, file, index, truncation.targetKeys(), edit);
+    }
+    edit.updateLastBlock(file.getId(), generationStamp, blockLength, truncation);
     edit.setTimes(file, timeMillis, file.getAccessTime());
     return Outcomes.FALSE;
+  }
+
+  /** A snapshot keeps the block at {@code index}, so its holders copy it to a new last block. */
+  private void replaceByCopy(
+      CallContext context, Inode file, int index, long[] holderKeys, EditBuilder edit)
+      throws RemoteError {
+    AddBlockChange.checkNextIds(blocks, context.getView());
+    rollbackRepair.checkLastBlock(lookup.getPath(), file);
+    long blockId = blocks.allocateBlockId(context.getView().getLastBlockId());
+    edit.truncateBlocks(file.getId(), index);
+    edit.appendBlock(
+        file.getId(),
+        blockId,
+        NamespaceView.INITIAL_GENERATION_STAMP,
+        0,
+        BlockConstruction.ofTargets(holderKeys));
+    edit.copyLastBlock(file.getId(), file.getBlockId(index));
+    NodeAddresses.storeAddresses(blocks, context.getView(), holderKeys, edit);
   }
 
   /** The blocks that hold the first {@code newLength} bytes, and their bytes beyond those. */

@@ -9,6 +9,7 @@ public enum FsckOption {
   LOCATIONS,
   RACKS,
   OPEN_FOR_WRITE,
+  INCLUDE_SNAPSHOTS,
   LIST_CORRUPT_FILE_BLOCKS;
 
   /** Returns the name of the query parameter that Hadoop's client sends. */

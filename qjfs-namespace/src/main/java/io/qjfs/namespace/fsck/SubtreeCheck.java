@@ -13,6 +13,7 @@ import io.qjfs.namespace.subtree.VisitedDirectory;
 import io.qjfs.protocol.auth.Caller;
 import io.qjfs.protocol.wire.ErrorType;
 import io.qjfs.protocol.wire.RemoteError;
+import io.qjfs.store.history.SnapshotView;
 import io.qjfs.store.inode.Inode;
 import io.qjfs.store.inode.Summary;
 import java.util.ArrayDeque;
@@ -33,6 +34,7 @@ final class SubtreeCheck {
   private final Caller caller;
   private final String path;
   private final boolean isRequestedPath;
+  private final boolean includesSnapshots;
   private final Predicate<String> partCreator;
   private final FsckReport report;
   private final SubtreeScan scan = new SubtreeScan("");
@@ -56,6 +58,7 @@ final class SubtreeCheck {
     this.isRequestedPath = isRequestedPath;
     this.partCreator = partCreator;
     report = new FsckReport(options);
+    includesSnapshots = options.contains(FsckOption.INCLUDE_SNAPSHOTS);
   }
 
   FsckReport getReport() {
@@ -90,6 +93,10 @@ final class SubtreeCheck {
 
   private void collectEntries(CallContext context, BlockService blocks) throws RemoteError {
     boolean skipsSubtree = rootInodeId == 0 && isListingEmpty(context, blocks);
+    context.allowSnapshotReads();
+    if (includesSnapshots) {
+      context.enterSnapshotView(/* listsSnapshots= */ true);
+    }
     var lookup = new PathLookup(caller, ByteString.copyFromUtf8(path));
     Inode root =
         isRequestedPath
@@ -125,6 +132,9 @@ final class SubtreeCheck {
                 (parent, entry) -> {
                   if (!hasAccess(context, entry)) {
                     denyAccess(formatPath(parent, entry), entry);
+                  } else if (SnapshotView.isSnapshotList(context.getView(), entry)) {
+                    // It is no inode.
+                    return;
                   } else if (tryCreatePart(context, parent, entry)) {
                     scan.skipDirectory();
                   } else {

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.qjfs.blocks.BlockService;
 import io.qjfs.blocks.recovery.BlockRecoveries;
+import io.qjfs.blocks.recovery.CopySources;
 import io.qjfs.namespace.call.BackgroundTask;
 import io.qjfs.namespace.call.CallContext;
 import io.qjfs.namespace.call.Change;
@@ -70,7 +71,9 @@ public final class LeaseMonitor implements BackgroundTask {
     }
     recoveries
         .collectDecisions(
-            new NodeAddresses(context.getView()), new ProcessRecords(context.getView()))
+            new NodeAddresses(context.getView()),
+            new ProcessRecords(context.getView()),
+            CopySources.fromView(context.getView()))
         .forEach(decision -> changes.add(new RecoveryDecisionChange(blocks, decision)));
     return changes;
   }

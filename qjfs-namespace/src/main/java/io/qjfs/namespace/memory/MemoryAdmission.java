@@ -39,10 +39,12 @@ public final class MemoryAdmission {
   /** Fragmentation never stops a user who holds less than 1/64 of the limit. */
   private static final int MIN_FREE_RESIDENT_DIVISOR = 64 * SHARE_FACTOR;
 
+  private static final int BACKGROUND_RESERVE_DIVISOR = 8;
+
   private static final long WARNING_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   private enum Table {
-    TOTAL("inodes and blocks", "Delete files or raise resources.memory-limit-bytes."),
+    TOTAL("inodes and blocks", "Delete files or snapshots, or raise resources.memory-limit-bytes."),
     RESIDENT(
         "inodes and blocks",
         "Freed memory is fragmented: write a checkpoint, then restart the servers one at a time."),
@@ -141,6 +143,14 @@ public final class MemoryAdmission {
         addedBytes,
         Math.min(freeTableBytes, freeBytes),
         () -> false);
+  }
+
+  /** Returns whether background work may add memory. It leaves the last part to the users. */
+  public boolean admitsBackgroundGrowth() {
+    long freeBytes = getFreeBytes();
+    return freeBytes
+        > Math.min(limits.totalBytes(), usage.getTableBytes() + usage.getFreeAddressBytes())
+            / BACKGROUND_RESERVE_DIVISOR;
   }
 
   /** Returns the memory of the committed state. Any thread. */

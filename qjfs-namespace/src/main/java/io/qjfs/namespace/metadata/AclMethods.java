@@ -119,7 +119,9 @@ public final class AclMethods {
   private static void getAclStatus(CallContext context, Caller caller, byte[] bytes, ByteBuf reply)
       throws RemoteError {
     var request = parseMessage(GetAclStatusRequestProto.parser(), bytes);
-    Inode inode = new PathLookup(caller, request.getSrcBytes()).getInode(context, 0);
+    var lookup = new PathLookup(caller, request.getSrcBytes());
+    Inode found = lookup.findInode(context);
+    Inode inode = found != null && lookup.isSnapshotList() ? found : lookup.requireInode(found);
     InodeAttributes attributes = inode.getAttributes();
     var status =
         AclStatusProto.newBuilder()

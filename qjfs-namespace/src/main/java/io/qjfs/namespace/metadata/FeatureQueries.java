@@ -45,7 +45,6 @@ public final class FeatureQueries {
           "getDataEncryptionKey",
           "getErasureCodingPolicies",
           "getErasureCodingCodecs",
-          "getSnapshottableDirListing",
           "getSlowDatanodeReport");
 
   private FeatureQueries() {}

@@ -69,11 +69,7 @@ public final class QuotaMethods {
           if (nameLimit < Quota.UNLIMITED || spaceLimit < Quota.UNLIMITED) {
             throw new RemoteError(ErrorType.ILLEGAL_ARGUMENT, "Negative quota: " + arguments);
           }
-          Inode directory = lookup.requireInode(found);
-          if (!directory.isDirectory()) {
-            throw new RemoteError(
-                ErrorType.PATH_IS_NOT_DIRECTORY, lookup.getPath() + " is not a directory");
-          }
+          Inode directory = lookup.requireDirectory(found);
           InodeExtension extension = InodeExtension.fromBytes(directory.getExtension());
           Quota quota =
               new Quota(
@@ -91,9 +87,14 @@ public final class QuotaMethods {
         getReadableSubtree(
             context, Purpose.CONTENT_SUMMARY, new PathLookup(caller, request.getPathBytes()));
     Summary usage = Quotas.summarizeInode(context.getView(), inode);
+    Summary removed = Quotas.getSnapshotUsage(context.getView(), inode).removed();
     Quota quota = getReportedQuota(inode);
     var summary =
         ContentSummaryProto.newBuilder()
+            .setSnapshotLength(removed.length())
+            .setSnapshotFileCount(removed.fileCount())
+            .setSnapshotDirectoryCount(removed.directoryCount())
+            .setSnapshotSpaceConsumed(removed.spaceConsumed())
             .setLength(usage.length())
             .setFileCount(usage.fileCount())
             .setDirectoryCount(usage.directoryCount())

@@ -10,6 +10,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.qjfs.blocks.BlockService;
 import io.qjfs.namespace.access.PathLookup;
+import io.qjfs.namespace.access.SnapshotRules;
 import io.qjfs.namespace.accesstime.AccessRecorder;
 import io.qjfs.namespace.attribute.Permissions;
 import io.qjfs.namespace.call.CallContext;
@@ -23,6 +24,7 @@ import io.qjfs.namespace.storage.ReplicaWaits;
 import io.qjfs.protocol.auth.Caller;
 import io.qjfs.protocol.wire.ErrorType;
 import io.qjfs.protocol.wire.RemoteError;
+import io.qjfs.store.history.SnapshotView;
 import io.qjfs.store.inode.Inode;
 import io.qjfs.store.inode.NamespaceView;
 import java.util.Arrays;
@@ -136,7 +138,8 @@ public final class StatusMethods {
             file,
             offset,
             length);
-    if (!hasLocations && !context.isStandbyRead()) {
+    boolean isCurrent = !SnapshotView.isBelowSnapshots(context.getView(), file);
+    if (!hasLocations && !context.isStandbyRead() && isCurrent) {
       rollbackRepair.requestIfNeeded(lookup.getPath(), file);
     }
     replicaWaits.waitForLocations(context, hasLocations);
@@ -147,7 +150,9 @@ public final class StatusMethods {
     } else if (file.getConstruction() != null) {
       OpenFileReads.waitForRunningTruncation(blocks, context, file);
     }
-    accessRecorder.recordRead(file);
+    if (isCurrent) {
+      accessRecorder.recordRead(file);
+    }
   }
 
   private void getListing(CallContext context, Caller caller, byte[] request, ByteBuf reply)
@@ -162,13 +167,16 @@ public final class StatusMethods {
     boolean includesLocations = fields.getBoolean(GetListingRequestProto.NEEDLOCATION_FIELD_NUMBER);
     Inode inode = lookup.findInode(context);
     if (inode == null) {
+      checkMissingSnapshotList(lookup);
       return;
     }
     int start = beginMessage(reply, GetListingResponseProto.DIRLIST_FIELD_NUMBER);
     int remainingCount = 0;
     if (inode.isDirectory()) {
       lookup.checkAccess(inode, Permissions.READ | Permissions.EXECUTE);
-      context.requestWork(Math.min(PAGE_LIMIT, inode.getChildCount()));
+      context.requestWork(
+          (long) Math.min(PAGE_LIMIT, inode.getChildCount())
+              + SnapshotView.countSkippedEntries(context.getView(), inode.getDirectory()));
       PageWriter page = new PageWriter(context, caller, reply, includesLocations);
       remainingCount =
           context.getView().list(inode.getDirectory(), startAfter, context.scratchInode, page);
@@ -186,6 +194,15 @@ public final class StatusMethods {
     }
     writeVarintField(reply, DirectoryListingProto.REMAININGENTRIES_FIELD_NUMBER, remainingCount);
     endMessage(reply, start);
+  }
+
+  /** In HDFS the root always has a {@code .snapshot}, so a missing one is no error there. */
+  private static void checkMissingSnapshotList(PathLookup lookup) throws RemoteError {
+    int depth = lookup.getDepth();
+    if (depth > 1 && lookup.getPath().isSnapshotName(depth)) {
+      lookup.requireParent();
+      throw SnapshotRules.createNotSnapshottableError(lookup.getPath().formatPrefix(depth - 1));
+    }
   }
 
   private static long estimateWork(Inode inode, boolean includesLocations) {

@@ -17,6 +17,9 @@ import io.qjfs.protocol.wire.ErrorType;
 import io.qjfs.protocol.wire.ProtoReader;
 import io.qjfs.protocol.wire.ProtoWriter;
 import io.qjfs.protocol.wire.RemoteError;
+import io.qjfs.store.history.HistoryReader;
+import io.qjfs.store.history.SharedBlock;
+import io.qjfs.store.history.SnapshotView;
 import io.qjfs.store.inode.BlockConstruction;
 import io.qjfs.store.inode.Inode;
 import io.qjfs.store.inode.InodeAttributes;
@@ -89,6 +92,10 @@ public final class StatusWriter {
                 0,
                 inode.getLength());
     writeIdentity(output, inode.getId(), inode.getChildCount(), permission);
+    if (inode.isDirectory()
+        && HistoryReader.findSnapshots(context.getView(), inode.getDirectory()) != null) {
+      writeSnapshottableFlags(output, permission);
+    }
     endMessage(output, start);
     return isReady;
   }
@@ -172,6 +179,15 @@ public final class StatusWriter {
     int valueOffset = ProtoWriter.putVarint(array, offset + 1, length);
     System.arraycopy(value, 0, array, valueOffset, length);
     return valueOffset + length;
+  }
+
+  /** The last occurrence of a field counts. */
+  private static void writeSnapshottableFlags(ByteBuf output, int wirePermission) {
+    writeVarintField(
+        output,
+        HdfsFileStatusProto.FLAGS_FIELD_NUMBER,
+        HdfsFileStatusProto.Flags.SNAPSHOT_ENABLED_VALUE
+            | ((wirePermission & ACL_BIT) == 0 ? 0 : HdfsFileStatusProto.Flags.HAS_ACL_VALUE));
   }
 
   public static void writeIdentity(
@@ -277,8 +293,11 @@ public final class StatusWriter {
       Inode file,
       int index,
       long offset) {
-    BlockConstruction construction = file.getConstruction();
-    if (construction != null && index == file.getBlockCount() - 1) {
+    SharedBlock shared =
+        SnapshotView.findIncompleteBlock(context.getView(), file.getBlockId(index));
+
+    BlockConstruction construction = shared == null ? file.getConstruction() : shared.construction;
+    if (construction != null && (shared != null || index == file.getBlockCount() - 1)) {
       long blockId = file.getBlockId(index);
       long generationStamp = file.getBlockGenerationStamp(index);
       long length = file.getBlockLength(index);
@@ -286,7 +305,7 @@ public final class StatusWriter {
           blocks.findOpenBlockHolders(
               blockId,
               generationStamp,
-              length,
+              shared == null ? length : shared.length,
               construction,
               new ProcessRecords(context.getView()));
       if (holders != null) {
@@ -301,7 +320,7 @@ public final class StatusWriter {
                 offset,
                 holders.nodeKeys(),
                 nodeKey -> NodeAddresses.findAddress(context.getView(), nodeKey));
-        return hasAddresses && !holders.isTransient();
+        return hasAddresses && !holders.isTransient() && !context.isStandbyRead();
       }
     }
     return blocks.writeLocatedBlock(

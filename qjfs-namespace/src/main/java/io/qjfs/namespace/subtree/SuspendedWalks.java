@@ -74,11 +74,18 @@ public final class SuspendedWalks<K, S> implements BackgroundTask {
   }
 
   private final LongSupplier clockMillis;
+  private final int maxRetainedCount;
 
   /** Least recently used first. Guarded by this object. */
   private final Map<K, Walk<S>> walks = new LinkedHashMap<>(16, 0.75f, true);
 
   public SuspendedWalks(LongSupplier clockMillis) {
+    this(clockMillis, MAX_RETAINED_COUNT);
+  }
+
+  /** For large states, of which the table holds at most {@code maxRetainedCount}. */
+  public SuspendedWalks(LongSupplier clockMillis, int maxRetainedCount) {
+    this.maxRetainedCount = maxRetainedCount;
     this.clockMillis = clockMillis;
   }
 
@@ -161,7 +168,7 @@ public final class SuspendedWalks<K, S> implements BackgroundTask {
     if (!hasCapacity(newWalk) || walks.containsKey(key)) {
       return false;
     }
-    if (walks.size() >= MAX_RETAINED_COUNT
+    if (walks.size() >= maxRetainedCount
         && !evictWalk(walk -> walk.isFinished)
         && !evictWalk(walk -> !walk.isRunning(newWalk.lastSliceMillis))) {
       return false;

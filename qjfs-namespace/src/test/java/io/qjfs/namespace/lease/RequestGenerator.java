@@ -194,6 +194,9 @@ public final class RequestGenerator {
               ? generatePath()
               : chooseValue(closedFilePaths);
       case "src", "dst", "path", "filename" -> generatePath();
+      case "snapshotRoot" -> random.nextInt(4) == 0 ? generatePath() : "/" + generateName();
+      case "snapshotName", "snapshotOldName", "snapshotNewName", "fromSnapshot", "toSnapshot" ->
+          generateName();
       case "clientName", "client", "holder" -> random.nextInt(8) == 0 ? "second" : "first";
       case "poolId" -> random.nextInt(30) == 0 ? "other" : FakeBlockService.POOL_ID;
       default ->
@@ -204,6 +207,13 @@ public final class RequestGenerator {
   }
 
   private String generatePath() {
+    if (view != null && view.hasUsedSnapshots() && random.nextInt(8) == 0) {
+      return "/"
+          + generateName()
+          + "/.snapshot/"
+          + generateName()
+          + (random.nextBoolean() ? "" : generatePath());
+    }
     if (random.nextInt(3) == 0) {
       return chooseValue(siblingPaths);
     }

@@ -192,7 +192,20 @@ final class ModelDataNode {
             .setNewLength(0)
             .setCloseFile(true)
             .setDeleteBlock(replica == null || replica.length == 0);
-    if (!result.getDeleteBlock()) {
+    BlockProto truncated = command.getTruncateBlock();
+    if (!result.getDeleteBlock()
+        && command.hasTruncateBlock()
+        && truncated.getBlockId() != block.getBlockId()) {
+      replica.recoveryId = 0;
+      if (replica.length < truncated.getNumBytes()) {
+        return;
+      }
+      replicas.put(
+          truncated.getBlockId(),
+          new ModelReplica(State.FINALIZED, command.getNewGenStamp(), truncated.getNumBytes()));
+      reportChange(truncated.getBlockId(), BlockStatus.RECEIVED);
+      result.setNewLength(truncated.getNumBytes()).addNewTaragets(getId());
+    } else if (!result.getDeleteBlock()) {
       if (!replica.tryFinishRecovery(
           command.hasTruncateBlock() ? command.getTruncateBlock().getNumBytes() : replica.length)) {
         return;

@@ -7,6 +7,7 @@ import io.qjfs.blocks.BlockManager;
 import io.qjfs.blocks.config.BlockOptions;
 import io.qjfs.blocks.format.BlockIds;
 import io.qjfs.blocks.format.GenerationStamps;
+import io.qjfs.common.FeatureLevel;
 import io.qjfs.common.StorageIdentity;
 import io.qjfs.common.admin.AdminException;
 import io.qjfs.namespace.ClientMethods;
@@ -123,6 +124,12 @@ final class ModelServer implements AutoCloseable {
   private void commitEdit(EditBuilder edit) {
     journal.add(ByteBuffer.allocate(edit.getSizeBytes()).put(edit.getPrimitives()).flip());
     replayJournal();
+  }
+
+  void raiseFeatureLevel() {
+    var edit = new EditBuilder().reset(store.getLatestView());
+    edit.setFeatureLevel(FeatureLevel.LATEST);
+    commitEdit(edit);
   }
 
   void setIncarnation(long incarnation) {

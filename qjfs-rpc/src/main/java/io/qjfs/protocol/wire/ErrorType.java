@@ -31,6 +31,8 @@ public enum ErrorType {
   ALREADY_BEING_CREATED("org.apache.hadoop.hdfs.protocol.AlreadyBeingCreatedException"),
   RECOVERY_IN_PROGRESS("org.apache.hadoop.hdfs.protocol.RecoveryInProgressException"),
   LEASE_EXPIRED("org.apache.hadoop.hdfs.server.namenode.LeaseExpiredException"),
+  SNAPSHOT("org.apache.hadoop.hdfs.protocol.SnapshotException"),
+  SNAPSHOT_ACCESS_CONTROL("org.apache.hadoop.hdfs.protocol.SnapshotAccessControlException"),
   SAFE_MODE("org.apache.hadoop.hdfs.server.namenode.SafeModeException");
 
   private final String className;

@@ -121,7 +121,7 @@ public final class FsckHandler {
                           "qjfs does not support the fsck option -"
                               + name
                               + ". It supports -files, -blocks, -locations, -racks,"
-                              + " -openforwrite and -list-corruptfileblocks.")));
+                              + " -openforwrite, -includeSnapshots and -list-corruptfileblocks.")));
     }
     return options;
   }

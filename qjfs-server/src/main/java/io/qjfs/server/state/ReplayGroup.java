@@ -63,7 +63,7 @@ public final class ReplayGroup {
   synchronized void sealGroup() {
     if (!isSealed) {
       isSealed = true;
-      isCompacted = policy.shouldCompact(getEditCount());
+      isCompacted = policy.shouldCompact(getEditCount()) && !store.hasSnapshotHistory();
     }
   }
 
@@ -73,7 +73,9 @@ public final class ReplayGroup {
    * batch.
    */
   Stream<ReplayGroup> splitIntoSteps() {
-    if (isCompacted && compaction.getResult().getExcessUndoBytes() <= MAX_EXCESS_UNDO_BYTES) {
+    if (isCompacted
+        && store.canReplay(compaction.getResult())
+        && compaction.getResult().getExcessUndoBytes() <= MAX_EXCESS_UNDO_BYTES) {
       return Stream.of(this);
     }
     return batches.stream()

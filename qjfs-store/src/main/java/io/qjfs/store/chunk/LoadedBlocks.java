@@ -3,6 +3,7 @@ package io.qjfs.store.chunk;
 import io.qjfs.store.inode.BlockConstruction;
 import io.qjfs.store.inode.BlockListener;
 import io.qjfs.store.inode.Inode;
+import org.jspecify.annotations.Nullable;
 
 /** Passes the blocks of one checkpoint chunk to the listener in batches. */
 final class LoadedBlocks {
@@ -22,13 +23,12 @@ final class LoadedBlocks {
     int blockCount = file.getBlockCount();
     for (int i = 0; i < blockCount; i++) {
       BlockConstruction construction = i == blockCount - 1 ? file.getConstruction() : null;
-      long generationStamp = file.getBlockGenerationStamp(i);
-      if (construction == null) {
-        addBlock(file.getBlockId(i), generationStamp, file.getBlockLength(i), replication);
-      } else {
-        listener.onBlockAdded(
-            file.getBlockId(i), generationStamp, file.getBlockLength(i), replication, construction);
-      }
+      addBlock(
+          file.getBlockId(i),
+          file.getBlockGenerationStamp(i),
+          file.getBlockLength(i),
+          replication,
+          construction);
     }
   }
 
@@ -37,7 +37,16 @@ final class LoadedBlocks {
     count = 0;
   }
 
-  private void addBlock(long blockId, long generationStamp, long length, int replication) {
+  void addBlock(
+      long blockId,
+      long generationStamp,
+      long length,
+      int replication,
+      @Nullable BlockConstruction construction) {
+    if (construction != null) {
+      listener.onBlockAdded(blockId, generationStamp, length, replication, construction);
+      return;
+    }
     blockIds[count] = blockId;
     generationStamps[count] = generationStamp;
     lengths[count] = length;

@@ -3,6 +3,8 @@ package io.qjfs.store.chunk;
 import io.qjfs.store.encoding.StoreFormatException;
 import io.qjfs.store.heap.NodeAllocator;
 import io.qjfs.store.heap.NodeHeap;
+import io.qjfs.store.history.FileHistory;
+import io.qjfs.store.history.SharedBlock;
 import io.qjfs.store.inode.BlockListener;
 import io.qjfs.store.inode.Counters;
 import io.qjfs.store.inode.Digests;
@@ -19,6 +21,7 @@ import io.qjfs.store.tree.LeafBuilder;
 import io.qjfs.store.tree.Subtree;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Adds the records of one chunk to the shared tables. Not thread-safe.
@@ -131,6 +134,8 @@ public final class TableBuilder implements RecordVisitor {
       }
       subdirectoryCount++;
       directories.setParent(entry.directory, directory);
+    } else {
+      addRetainedBlocks(FileHistory.fromEntry(entry));
     }
   }
 
@@ -179,5 +184,19 @@ public final class TableBuilder implements RecordVisitor {
   private void reportBlocks(Inode file) {
     counters.blockCount += file.getBlockCount();
     blocks.addBlocks(file);
+  }
+
+  private void addRetainedBlocks(@Nullable FileHistory history) {
+    if (history == null) {
+      return;
+    }
+    history.addCharges(accounts, 1);
+    for (SharedBlock block : history.blocks.values()) {
+      if (block.isRetained()) {
+        counters.blockCount++;
+        blocks.addBlock(
+            block.id, block.generationStamp, block.length, block.replication, block.construction);
+      }
+    }
   }
 }

@@ -1,6 +1,7 @@
 package io.qjfs.store.edit;
 
 import static io.qjfs.store.inode.NamespaceView.NO_DIRECTORY;
+import static io.qjfs.store.inode.NamespaceView.ROOT_DIRECTORY;
 import static io.qjfs.store.table.DirectoryRow.IDENTITY;
 import static io.qjfs.store.table.DirectoryRow.ID_AND_TIME;
 
@@ -10,6 +11,7 @@ import io.qjfs.store.inode.Counters;
 import io.qjfs.store.inode.Digests;
 import io.qjfs.store.inode.EntryType;
 import io.qjfs.store.inode.Inode;
+import io.qjfs.store.preservation.Preserver;
 import io.qjfs.store.table.DirectoryRow;
 import io.qjfs.store.table.DirectoryTable;
 import io.qjfs.store.table.SummaryBuffer;
@@ -28,6 +30,7 @@ final class DirectoryEditor {
   private final SummaryBuffer summaries;
   private final EntryEditor entries;
   private final FileEditor files;
+  private final Preserver preserver;
   private final RestrictionFlags restrictions;
 
   private final IntConsumer freeListener;
@@ -36,9 +39,17 @@ final class DirectoryEditor {
   /** Inodes and blocks that the current primitive may still free. */
   private int remainingWork;
 
+  /** The further work of each inode that the current primitive frees. */
+  private int preservationWork;
+
   /** {@code freeListener} receives a detached directory before its entries are freed. */
   DirectoryEditor(
-      LatestVersion latest, EntryEditor entries, FileEditor files, IntConsumer freeListener) {
+      LatestVersion latest,
+      EntryEditor entries,
+      FileEditor files,
+      Preserver preserver,
+      IntConsumer freeListener) {
+    this.preserver = preserver;
     this.freeListener = freeListener;
     this.latest = latest;
     this.entries = entries;
@@ -70,6 +81,7 @@ final class DirectoryEditor {
 
   /** Loads a directory whose fields the caller changes before it calls {@link #finishUpdate}. */
   void beginUpdate(int directory, Inode inode) {
+    preserver.preserveDirectory(directory);
     retractFields(directory, inode);
     restrictions.beginUpdate(inode);
     summaries.addDelta(directory, 0, 0, 0, -inode.attributes.computeOwnerChecksum());
@@ -107,6 +119,7 @@ final class DirectoryEditor {
   }
 
   void raiseModificationTime(int directory, long time) {
+    preserver.preserveDirectory(directory);
     long identity = table.getField(directory, IDENTITY);
     long idAndTime = table.getField(directory, ID_AND_TIME);
     long oldTime = DirectoryRow.getModificationTime(identity, idAndTime);
@@ -129,6 +142,7 @@ final class DirectoryEditor {
                 .formatted(entry.directory, newParent));
       }
     }
+    preserver.preserveMovedDirectory(entry, newParent, newName);
     entries.moveEntry(entry, newParent, newName);
     summaries.reparentSubtree(entry.directory, newParent);
     latest.tables.heights.setHeight(entry.directory, latest.getHeightBound(entry.directory));
@@ -137,20 +151,36 @@ final class DirectoryEditor {
   }
 
   /** Detaches the directory whose entry was just loaded. */
-  void removeDirectory(int directory) {
+  void removeDirectory(Inode entry) {
+    int directory = entry.directory;
+    preserver.preserveDetachedDirectory(entry);
     entries.removeEntry();
     summaries.reparentSubtree(directory, NO_DIRECTORY);
     latest.recordDirectoryChange(directory);
     refreshIndexes(directory);
     remainingWork = IMMEDIATE_WORK_LIMIT;
+    preservationWork = 0;
     freeSubtree(directory);
   }
 
   void freeDetached(int workLimit) {
-    remainingWork = workLimit;
+    setWorkLimit(workLimit);
     while (remainingWork > 0 && counters.detachedDirectoryCount > 0) {
       freeSubtree(latest.directoryNumbers.getLowestDetached());
     }
+  }
+
+  void freeDetached(int root, int workLimit) {
+    if (root == ROOT_DIRECTORY || table.getParent(root) != NO_DIRECTORY) {
+      throw new StoreFormatException("Directory is not detached: directory=" + root);
+    }
+    setWorkLimit(workLimit);
+    freeSubtree(root);
+  }
+
+  private void setWorkLimit(int workLimit) {
+    remainingWork = workLimit;
+    preservationWork = counters.hasSnapshotHistory ? Preserver.INODE_WORK : 0;
   }
 
   /**
@@ -160,13 +190,15 @@ final class DirectoryEditor {
   private void freeSubtree(int root) {
     // A pending delta must not outlive its directory, whose number may be reused.
     summaries.flushDeltas();
+    preserver.beginFreeing(root);
     int directory = root;
     while (remainingWork > 0 && directory != NO_DIRECTORY) {
 
       freeListener.accept(directory);
+      preserver.preserveDirectory(directory);
       if (!entries.findLastEntry(directory, scratch) || scratch.name.length == 0) {
         directory = freeEmptyDirectory(directory);
-        remainingWork--;
+        remainingWork -= 1 + 2 * preservationWork;
       } else if (scratch.isDirectory()) {
         directory = scratch.directory;
       } else {
@@ -177,23 +209,27 @@ final class DirectoryEditor {
 
   private boolean freeFile(Inode file) {
     files.freeFile(file);
-    remainingWork -= 1 + file.getBlockCount();
+    preserver.countFreedFile(file);
+    remainingWork -= 1 + preservationWork + file.getBlockCount();
     return remainingWork > 0;
   }
 
   /** Frees a detached root, or the last child of its parent. Returns the parent. */
   private int freeEmptyDirectory(int directory) {
     int parent = table.getParent(directory);
+    if (parent != NO_DIRECTORY) {
+      entries.findLastEntry(parent, scratch);
+    }
+    preserver.preserveFreedDirectory(directory, scratch.name);
+    if (parent != NO_DIRECTORY) {
+      entries.removeEntry();
+    }
     retractFields(directory, scratch);
     table.beginUpdate(directory);
     for (int field = DirectoryRow.LINKS; field < DirectoryRow.FIELD_COUNT; field++) {
       table.setField(directory, field, 0);
     }
     refreshIndexes(directory);
-    if (parent != NO_DIRECTORY) {
-      entries.findLastEntry(parent, scratch);
-      entries.removeEntry();
-    }
     return parent;
   }
 

@@ -5,11 +5,10 @@ import io.qjfs.store.encoding.Name;
 import io.qjfs.store.encoding.StoreFormatException;
 import io.qjfs.store.inode.BlockEventQueue;
 import io.qjfs.store.inode.Counters;
-import io.qjfs.store.inode.EntryType;
-import io.qjfs.store.inode.FeatureLevelRecord;
 import io.qjfs.store.inode.Inode;
 import io.qjfs.store.inode.Opcode;
-import io.qjfs.store.table.DirectoryRow;
+import io.qjfs.store.preservation.Preserver;
+import io.qjfs.store.preservation.SnapshotEditor;
 import io.qjfs.store.table.Tables;
 import io.qjfs.store.version.LatestVersion;
 
@@ -22,13 +21,13 @@ public final class EditApplier {
   /** A primitive of a few bytes can change every block of a file. */
   private static final int MAX_REPLAY_EVENT_BYTES = 1 << 20;
 
-  private final EntryEditor entries;
   private final BlockEventQueue blockEvents;
   private final StagedFileSource stager;
-  private final LatestVersion latest;
 
   private final Tables tables;
   private final Counters counters;
+  private final RecordEditor records;
+  private final Preserver preserver;
   private final FileEditor files;
   private final DirectoryEditor directories;
   private final ByteReader primitives = new ByteReader();
@@ -37,14 +36,16 @@ public final class EditApplier {
   private final Inode operandInode = new Inode();
 
   public EditApplier(LatestVersion latest, StagedFileSource stager) {
-    this.latest = latest;
+
     this.stager = stager;
     tables = latest.tables;
     counters = latest.counters;
     blockEvents = latest.blockEvents;
-    entries = new EntryEditor(tables, counters, latest.accounts, latest.allocator);
-    files = new FileEditor(latest, entries);
-    directories = new DirectoryEditor(latest, entries, files, this::insertStagedFiles);
+    var entries = new EntryEditor(tables, counters, latest.accounts, latest.allocator);
+    records = new RecordEditor(latest);
+    preserver = new Preserver(latest, records);
+    files = new FileEditor(latest, entries, preserver);
+    directories = new DirectoryEditor(latest, entries, files, preserver, this::insertStagedFiles);
   }
 
   /** Returns whether a replay must deliver its block events before it continues. */
@@ -58,6 +59,7 @@ public final class EditApplier {
    */
   public int applyPrimitives(byte[] bytes, int start, int end, boolean isCompacted) {
     primitives.wrapArray(bytes, start, end);
+    preserver.beginEdits();
     while (primitives.getRemainingBytes() > 0 && !(isCompacted && isEventQueueFull())) {
       int opcode = primitives.readByte();
       primitives.readSlice(operands);
@@ -72,6 +74,7 @@ public final class EditApplier {
                 .formatted(opcode, operands.getRemainingBytes()));
       }
     }
+    preserver.finishEdits();
     return primitives.getPosition();
   }
 
@@ -138,7 +141,44 @@ public final class EditApplier {
       case Opcode.RAISE_COUNTERS ->
           counters.raiseLastValues(
               operands.readVarint(), operands.readVarint(), operands.readVarint());
+      case Opcode.SET_SNAPSHOTTABLE ->
+          preserver
+              .getSnapshots()
+              .setSnapshottable(readExistingDirectory(), operands.readByte() != 0);
+      case Opcode.CREATE_SNAPSHOT, Opcode.RENAME_SNAPSHOT, Opcode.DELETE_SNAPSHOT ->
+          changeSnapshot(opcode);
+      case Opcode.FREE_SNAPSHOTS ->
+          preserver.freeSnapshots(operands.readBoundedInt("workLimit", Integer.MAX_VALUE));
+      case Opcode.RECORD_ACCESS -> {
+        readLocation(inode);
+        files.recordAccess(inode, operands.readVarint());
+      }
+      case Opcode.FREE_DETACHED_SUBTREE ->
+          directories.freeDetached(
+              readExistingDirectory(), operands.readBoundedInt("workLimit", Integer.MAX_VALUE));
+      case Opcode.COPY_LAST_BLOCK ->
+          files.beginBlockCopy(operands.readVarint(), operands.readVarint());
       default -> throw Opcode.createUnknownError(opcode);
+    }
+  }
+
+  private void changeSnapshot(int opcode) {
+    readLocation(inode);
+    long time = operands.readVarint();
+    SnapshotEditor snapshots = preserver.getSnapshots();
+    switch (opcode) {
+      case Opcode.CREATE_SNAPSHOT -> {
+        directories.raiseModificationTime(inode.parent, time);
+        snapshots.createSnapshot(inode.parent, inode.getName(), time);
+      }
+      case Opcode.RENAME_SNAPSHOT -> {
+        readNonEmptyName(operandInode.name);
+        snapshots.renameSnapshot(inode.parent, inode.getName(), operandInode.getName(), time);
+      }
+      default -> {
+        snapshots.deleteSnapshot(inode.parent, inode.getName());
+        directories.raiseModificationTime(inode.parent, time);
+      }
     }
   }
 
@@ -203,27 +243,20 @@ public final class EditApplier {
     readRemovedLocation();
     files.loadEntry(inode);
     if (inode.isDirectory()) {
-      directories.removeDirectory(inode.directory);
+      directories.removeDirectory(inode);
     } else {
       files.removeFile(inode);
     }
   }
 
   private void putRecord() {
-    removeRecord();
-    latest.invalidateAbsentRecord();
-    inode.type = EntryType.RECORD;
-    inode.extension = operands.readByteString();
-    FeatureLevelRecord.checkSupported(inode);
-    entries.addEntry(inode);
+    readNonEmptyName(inode.name);
+    records.putRecord(inode.name, operands.readByteString());
   }
 
   private void removeRecord() {
-    inode.parent = DirectoryRow.RECORDS_DIRECTORY;
     readNonEmptyName(inode.name);
-    if (entries.findEntry(inode)) {
-      entries.removeEntry();
-    }
+    records.removeRecord(inode.name);
   }
 
   /** Reads the common operands of a new inode, and updates its parent's time and the counter. */
@@ -231,6 +264,7 @@ public final class EditApplier {
     readLocation(inode);
     NewInodeOperands.readCommonFields(operands, tables, inode);
     counters.raiseLastValues(inode.id, 0, 0);
+    preserver.preserveAbsence(inode.parent, inode.name);
     directories.raiseModificationTime(inode.parent, inode.modificationTime);
   }
 

@@ -4,6 +4,7 @@ import io.qjfs.common.FeatureLevel;
 import io.qjfs.store.encoding.ByteWriter;
 import io.qjfs.store.encoding.Bytes;
 import io.qjfs.store.encoding.Name;
+import io.qjfs.store.history.SnapshotCoverage;
 import io.qjfs.store.inode.BlockConstruction;
 import io.qjfs.store.inode.FeatureLevelRecord;
 import io.qjfs.store.inode.Inode;
@@ -11,6 +12,7 @@ import io.qjfs.store.inode.InodeAttributes;
 import io.qjfs.store.inode.NamespaceView;
 import io.qjfs.store.inode.Opcode;
 import io.qjfs.store.inode.RecordType;
+import io.qjfs.store.version.LatestVersion;
 import java.nio.ByteBuffer;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -97,6 +99,7 @@ public final class EditBuilder {
     writeInodeReference(inode);
     operands.writeByteString(attributes.encoding);
     endPrimitive(Opcode.SET_ATTRIBUTES);
+    cost.preserveInode(inode);
     cost.setAttributes(inode, attributes);
   }
 
@@ -105,7 +108,23 @@ public final class EditBuilder {
     operands.writeVarint(modificationTime);
     operands.writeVarint(accessTime);
     endPrimitive(Opcode.SET_TIMES);
+    cost.preserveInode(inode);
     cost.rewriteEntry(inode, inode.name.length);
+  }
+
+  /**
+   * Sets the access time of a file that was read. Snapshots do not keep the old one, because an
+   * image of every file that is read would exceed the memory.
+   */
+  public void recordAccess(Inode file, long accessTime) {
+    if (!getSnapshots().hasSnapshots()) {
+      setTimes(file, file.modificationTime, accessTime);
+      return;
+    }
+    writeLocation(file);
+    operands.writeVarint(accessTime);
+    endPrimitive(Opcode.RECORD_ACCESS);
+    cost.rewriteEntry(file, file.name.length);
   }
 
   /** Replaces the opaque extension. An empty array removes it. */
@@ -113,6 +132,7 @@ public final class EditBuilder {
     writeInodeReference(inode);
     operands.writeByteString(extension);
     endPrimitive(Opcode.SET_EXTENSION);
+    cost.preserveInode(inode);
     cost.setExtension(inode, extension);
   }
 
@@ -181,6 +201,7 @@ public final class EditBuilder {
     writeLocation(newParent, newName, newName.length);
     operands.writeVarint(time);
     endPrimitive(Opcode.MOVE);
+    cost.preserveInode(inode);
     cost.rewriteEntry(inode, newName.length);
   }
 
@@ -192,12 +213,88 @@ public final class EditBuilder {
     writeLocation(inode);
     operands.writeVarint(time);
     endPrimitive(Opcode.REMOVE);
+    cost.preserveInode(inode);
   }
 
   /** Frees about {@code workLimit} inodes and blocks of removed subtrees, if there are any. */
   public void freeDetached(int workLimit) {
     operands.writeVarint(workLimit);
     endPrimitive(Opcode.FREE_DETACHED);
+  }
+
+  /**
+   * Like {@link #freeDetached}, for one subtree that no snapshot contains. Freeing any other one
+   * adds memory, because the images of its inodes are larger than the inodes.
+   */
+  public void freeUnsharedSubtree(int workLimit) {
+    getLatest()
+        .directoryNumbers
+        .streamDetached()
+        .filter(root -> getSnapshots().getCoverage(root).snapshots.isEmpty())
+        .findFirst()
+        .ifPresent(
+            root -> {
+              operands.writeVarint(root);
+              operands.writeVarint(workLimit);
+              endPrimitive(Opcode.FREE_DETACHED_SUBTREE);
+            });
+  }
+
+  /** Allows snapshots of a directory, or disallows them for one that has none. */
+  public void setSnapshottable(Inode directory, boolean isSnapshottable) {
+    checkFeatureLevel(RecordType.SNAPSHOTTABLE_DIRECTORY);
+    operands.writeVarint(directory.directory);
+    operands.writeByte(isSnapshottable ? 1 : 0);
+    endPrimitive(Opcode.SET_SNAPSHOTTABLE);
+  }
+
+  /** Adds a snapshot with an unused name to a snapshottable directory. It consumes an inode ID. */
+  public void createSnapshot(Inode directory, byte[] name, long time) {
+    writeLocation(directory.directory, name, name.length);
+    operands.writeVarint(time);
+    endPrimitive(Opcode.CREATE_SNAPSHOT);
+    cost.addDirectory(directory.attributes, name);
+  }
+
+  public void renameSnapshot(Inode directory, byte[] oldName, byte[] newName, long time) {
+    Name.checkLength(newName.length);
+    writeLocation(directory.directory, oldName, oldName.length);
+    operands.writeVarint(time);
+    operands.writeByte(newName.length);
+    operands.writeBytes(newName, 0, newName.length);
+    endPrimitive(Opcode.RENAME_SNAPSHOT);
+  }
+
+  /** Removes a snapshot at once. Its memory and its blocks wait for {@link #freeSnapshots}. */
+  public void deleteSnapshot(Inode directory, byte[] name, long time) {
+    writeLocation(directory.directory, name, name.length);
+    operands.writeVarint(time);
+    endPrimitive(Opcode.DELETE_SNAPSHOT);
+  }
+
+  /** Like {@link #freeDetached}, for what deleted snapshots have kept. */
+  public void freeSnapshots(int workLimit) {
+    operands.writeVarint(workLimit);
+    endPrimitive(Opcode.FREE_SNAPSHOTS);
+  }
+
+  /**
+   * Records that an open file's incomplete last block is being copied from a block that it shared
+   * with a snapshot. The source stays until the copy is complete or removed.
+   */
+  public void copyLastBlock(long inodeId, long sourceBlockId) {
+    operands.writeVarint(inodeId);
+    operands.writeVarint(sourceBlockId);
+    endPrimitive(Opcode.COPY_LAST_BLOCK);
+  }
+
+  /** Returns which snapshots contain the inodes of the view. */
+  public SnapshotCoverage getSnapshots() {
+    return getLatest().snapshots;
+  }
+
+  private LatestVersion getLatest() {
+    return (LatestVersion) Objects.requireNonNull(latestView, "reset(view) must come first");
   }
 
   /** Adds or replaces a record. A key has at most 254 bytes. */

@@ -57,6 +57,18 @@ public final class EditCost {
     clearCost();
   }
 
+  /** Adds the image that a snapshot needs before {@code inode} is changed, moved or removed. */
+  void preserveInode(Inode inode) {
+    if (latest != null
+        && latest.counters.hasSnapshotHistory
+        && latest.snapshots.mayNeedImage(inode)) {
+      long sizeBytes =
+          MemoryCharges.computeImageBytes(
+              inode.name.length, inode.extension, inode.getBlockCount());
+      addBytes(Effect.REWRITE, inode.attributes, sizeBytes, false);
+    }
+  }
+
   void addDirectory(InodeAttributes attributes, byte[] extension) {
     long sizeBytes = MemoryCharges.computeDirectoryBytes(attributes, extension);
     addBytes(Effect.GROWTH, attributes, sizeBytes, false);

@@ -79,6 +79,11 @@ public final class EntryEditor {
       throw new StoreFormatException(
           "Entry already exists: parent=%d, name=%s".formatted(entry.parent, entry.name));
     }
+    insertEntry(entry);
+  }
+
+  /** Inserts the entry that {@link #findEntry} has just missed. */
+  void insertEntry(Inode entry) {
     addToTotals(entry);
     setRoot(writer.insertEntry(entry));
   }

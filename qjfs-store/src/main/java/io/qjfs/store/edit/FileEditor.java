@@ -12,7 +12,9 @@ import io.qjfs.store.inode.EntryType;
 import io.qjfs.store.inode.Inode;
 import io.qjfs.store.inode.MemoryAccounts;
 import io.qjfs.store.inode.MemoryCharges;
+import io.qjfs.store.inode.Opcode;
 import io.qjfs.store.inode.OpenFile;
+import io.qjfs.store.preservation.Preserver;
 import io.qjfs.store.table.DirectoryRow;
 import io.qjfs.store.table.OpenFileTable;
 import io.qjfs.store.table.SummaryBuffer;
@@ -26,9 +28,11 @@ final class FileEditor {
   private final MemoryAccounts accounts;
   private final SummaryBuffer summaries;
   private final BlockEventQueue blockEvents;
+  private final Preserver preserver;
   private final Inode scratch = new Inode();
 
-  FileEditor(LatestVersion latest, EntryEditor entries) {
+  FileEditor(LatestVersion latest, EntryEditor entries, Preserver preserver) {
+    this.preserver = preserver;
     this.entries = entries;
     openFiles = latest.tables.openFiles;
     counters = latest.counters;
@@ -47,11 +51,16 @@ final class FileEditor {
 
   /** Loads a file whose fields the caller changes before it calls {@link #finishUpdate}. */
   void beginUpdate(Inode file) {
+    loadFile(file);
+    preserver.preserveFile(file);
+    addToSummary(file, -1);
+  }
+
+  private void loadFile(Inode file) {
     loadEntry(file);
     if (file.isDirectory()) {
       throw new StoreFormatException("Entry is not a file: name=" + file.name);
     }
-    addToSummary(file, -1);
   }
 
   void finishUpdate(Inode file) {
@@ -61,6 +70,14 @@ final class FileEditor {
     } else {
       entries.replaceEntry(file);
     }
+  }
+
+  /** Sets the access time, also in the snapshots that have no image of the file. */
+  void recordAccess(Inode file, long accessTime) {
+    loadFile(file);
+    addToSummary(file, -1);
+    file.accessTime = accessTime;
+    finishUpdate(file);
   }
 
   /** Reports the blocks of {@code file} if their replication is about to change. */
@@ -90,27 +107,52 @@ final class FileEditor {
   }
 
   void applyBlockPrimitive(long inodeId, int opcode, ByteReader operands) {
-    OpenFile file = beginBlockUpdate(requireOpenFile(inodeId));
+    if (opcode == Opcode.UPDATE_LAST_BLOCK && isDeletedFile(inodeId)) {
+      preserver.updateRetainedBlock(inodeId, operands);
+      return;
+    }
+    OpenFile oldFile = requireOpenFile(inodeId);
+    preserver.preserveFile(oldFile);
+    OpenFile file = beginBlockUpdate(oldFile);
     int eventType = file.applyBlockPrimitive(opcode, operands);
     finishBlockUpdate(file);
     counters.raiseLastValues(file);
     blockEvents.addLastBlockEvent(eventType, file);
+    preserver.updateLastBlock(file);
+  }
+
+  void beginBlockCopy(long inodeId, long sourceBlockId) {
+    preserver.beginBlockCopy(requireOpenFile(inodeId), sourceBlockId);
   }
 
   void truncateBlocks(long inodeId, int blockCount) {
+    if (isDeletedFile(inodeId)) {
+      preserver.removeRetainedBlock(inodeId);
+      return;
+    }
     OpenFile oldFile = requireOpenFile(inodeId);
     if (oldFile.blockCount <= blockCount) {
       return;
     }
     oldFile.copyTo(scratch);
-    blockEvents.addFileEvents(REMOVED, scratch, blockCount, 0);
+    preserver.preserveFile(scratch);
+    if (preserver.tryTruncateBlocks(scratch, blockCount)) {
+      // Offsets the update below, which counts every block as removed.
+      counters.blockCount += oldFile.blockCount - blockCount;
+    } else {
+      blockEvents.addFileEvents(REMOVED, scratch, blockCount, 0);
+    }
     OpenFile file = beginBlockUpdate(oldFile);
     file.truncateBlocks(blockCount);
     finishBlockUpdate(file);
   }
 
   void closeFile(long inodeId, long modificationTime) {
+    if (isDeletedFile(inodeId)) {
+      return;
+    }
     OpenFile file = requireOpenFile(inodeId);
+    preserver.preserveFile(file);
     scratch.parent = file.header.parent();
     scratch.name.setBytes(file.header.name());
     entries.requireEntry(scratch);
@@ -120,7 +162,9 @@ final class FileEditor {
   }
 
   void concatFiles(Inode target, Inode source, long modificationTime) {
-    beginUpdate(source);
+    loadFile(source);
+    preserver.preserveConcatSource(source);
+    addToSummary(source, -1);
     entries.removeEntry();
     beginUpdate(target);
     if (source.isOpen() || target.isOpen()) {
@@ -139,6 +183,7 @@ final class FileEditor {
 
   /** Moves the file that {@link #loadEntry} has just loaded. */
   void moveFile(Inode file, int newParent, Name newName) {
+    preserver.preserveMovedFile(file, newParent, newName);
     addToSummary(file, -1);
     entries.moveEntry(file, newParent, newName);
     addToSummary(file, 1);
@@ -161,8 +206,10 @@ final class FileEditor {
       openFile.copyTo(file);
       removeOpenFile(openFile);
     }
-    blockEvents.addFileEvents(REMOVED, file, 0, 0);
-    counters.blockCount -= file.getBlockCount();
+    if (!preserver.tryDeleteFile(file)) {
+      blockEvents.addFileEvents(REMOVED, file, 0, 0);
+      counters.blockCount -= file.getBlockCount();
+    }
   }
 
   private void addToSummary(Inode file, int sign) {
@@ -218,6 +265,15 @@ final class FileEditor {
     counters.releasedOpenFileBytes += MemoryCharges.computeOpenFileBytes(file);
     counters.openFileCount--;
     openFiles.removeFile(file);
+  }
+
+  /**
+   * The recovery of an incomplete block that only snapshots keep uses an open file's primitives.
+   */
+  private boolean isDeletedFile(long inodeId) {
+    return counters.hasSnapshotHistory
+        && openFiles.findFile(inodeId, Long.MAX_VALUE) == null
+        && preserver.isDeletedFile(inodeId);
   }
 
   private OpenFile requireOpenFile(long inodeId) {

@@ -59,6 +59,10 @@ public final class NameCodec {
         return;
       }
     }
+    encodeLiteral(name, output);
+  }
+
+  public static void encodeLiteral(Name name, ByteWriter output) {
     output.writeVarint(Dictionary.ABSENT);
     name.writeTo(output);
   }

@@ -62,7 +62,7 @@ public record BlockConstruction(State state, long recoveryId, long excessBytes, 
     }
   }
 
-  static @Nullable BlockConstruction readOptional(ByteReader input) {
+  public static @Nullable BlockConstruction readOptional(ByteReader input) {
     int stateCode = input.readBoundedInt("blockState", STATES.length);
     if (stateCode == 0) {
       return null;

@@ -100,7 +100,7 @@ public final class BlockEventQueue {
     events.discardFrom(events.getHeadPosition());
   }
 
-  private void addEvent(
+  public void addEvent(
       int type,
       long blockId,
       long generationStamp,

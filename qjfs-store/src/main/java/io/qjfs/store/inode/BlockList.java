@@ -84,6 +84,13 @@ public final class BlockList {
     totalLength += length;
   }
 
+  /** Requires a list that {@link #setBlocks} or {@link #addBlock} has filled. */
+  public void removeLastBlock() {
+    totalLength -= getLength(blockCount - 1);
+    blockCount--;
+    sharedCount = Math.min(sharedCount, blockCount);
+  }
+
   void setBlocks(OpenFile file) {
     clear();
     sharedFields = file.earlierBlocks;

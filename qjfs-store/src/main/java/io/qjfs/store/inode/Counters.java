@@ -20,6 +20,12 @@ public final class Counters {
   public int extendedDirectoryCount;
   public int detachedDirectoryCount;
 
+  /** Whether any directory has ever been snapshottable. Derived from the records. */
+  public boolean hasUsedSnapshots;
+
+  /** Whether a snapshot exists, or anything that a deleted one has kept. Derived likewise. */
+  public boolean hasSnapshotHistory;
+
   public Counters copyFrom(Counters other) {
     recordDigest = other.recordDigest;
     lastInodeId = other.lastInodeId;
@@ -30,6 +36,8 @@ public final class Counters {
     openFileCount = other.openFileCount;
     extendedDirectoryCount = other.extendedDirectoryCount;
     detachedDirectoryCount = other.detachedDirectoryCount;
+    hasUsedSnapshots = other.hasUsedSnapshots;
+    hasSnapshotHistory = other.hasSnapshotHistory;
     return this;
   }
 

@@ -154,6 +154,30 @@ public final class Inode {
     return isOpen() ? construction : null;
   }
 
+  public void copyFrom(Inode other) {
+    name.copyFrom(other.name);
+    type = other.type;
+    parent = other.parent;
+    directory = other.directory;
+    childCount = other.childCount;
+    id = other.id;
+    modificationTime = other.modificationTime;
+    accessTime = other.accessTime;
+    attributes = other.attributes;
+    attributesIndex = other.attributesIndex;
+    extension = other.extension;
+    holder = other.holder;
+    clientMachine = other.clientMachine;
+    construction = other.construction;
+    blocks.clear();
+    for (int index = 0; index < other.getBlockCount(); index++) {
+      blocks.addBlock(
+          other.getBlockId(index),
+          other.getBlockGenerationStamp(index),
+          other.getBlockLength(index));
+    }
+  }
+
   /** Returns whether this is a closed file, and not the metadata entry of a directory. */
   public boolean isClosedFileEntry() {
     return type == EntryType.FILE && name.length > 0;

@@ -32,6 +32,10 @@ public final class MemoryCharges {
   private static final int MIN_LEASE_BYTES = 256;
   private static final int MIN_TARGET_COUNT = 4;
 
+  // The two records of a file's image, and a block in both.
+  private static final int IMAGE_BYTES = 112;
+  private static final int IMAGE_BLOCK_BYTES = 12;
+
   private MemoryCharges() {}
 
   public static long computeDirectoryBytes(InodeAttributes attributes, byte[] extension) {
@@ -44,6 +48,11 @@ public final class MemoryCharges {
         + file.name.length
         + computeInlineBytes(file.attributes, file.extension)
         + (long) BLOCK_ID_BYTES * file.getBlockCount();
+  }
+
+  /** Returns the off-heap bytes with which a snapshot keeps an earlier state of an inode. */
+  public static long computeImageBytes(int nameLength, byte[] extension, int blockCount) {
+    return (long) IMAGE_BLOCK_BYTES * blockCount + IMAGE_BYTES + nameLength + extension.length;
   }
 
   /** Returns the heap bytes of an open file, which exceed what it needs once it is closed. */

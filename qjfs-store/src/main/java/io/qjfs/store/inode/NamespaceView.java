@@ -1,7 +1,9 @@
 package io.qjfs.store.inode;
 
 import io.qjfs.common.FeatureLevel;
+import io.qjfs.store.encoding.Bytes;
 import java.util.function.BiConsumer;
+import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -66,6 +68,11 @@ public interface NamespaceView {
   /** Returns whether a path leads to {@code directory}, which may be any number. */
   boolean isDirectoryReachable(int directory);
 
+  /**
+   * Like {@link #isDirectoryReachable}, but also true in a removed subtree that is not yet freed.
+   */
+  boolean isDirectoryInUse(int directory);
+
   /** Returns an upper bound of the levels of directories below one. Latest view only. */
   default int getHeightBound(int directory) {
     throw new UnsupportedOperationException("getHeightBound requires the latest view");
@@ -76,6 +83,9 @@ public interface NamespaceView {
    * children of every ancestor, so keep it off hot paths.
    */
   String getPath(int directory);
+
+  /** Returns a directory's name, or null if it has no parent. Scans the children of the parent. */
+  byte @Nullable [] findDirectoryName(int directory);
 
   /** Returns the exact totals of a subtree without walking it, also in the latest view. */
   Summary getSummary(int directory);
@@ -107,7 +117,10 @@ public interface NamespaceView {
   /** Loads an open file. Returns false if it is closed, deleted or below a deleted directory. */
   boolean readOpenFile(long inodeId, Inode result);
 
-  /** Like {@link #readOpenFile}, by the ID of an incomplete last block. Latest view only. */
+  /**
+   * Like {@link #readOpenFile}, by the ID of an incomplete last block. It also finds a deleted file
+   * whose block a snapshot keeps, which then has no parent and no holder. Latest view only.
+   */
   boolean readFileOfIncompleteBlock(long blockId, Inode result);
 
   /** Visits every file that {@link #readOpenFile} finds, in no particular order. */
@@ -120,7 +133,18 @@ public interface NamespaceView {
   byte @Nullable [] getRecord(RecordType recordType, byte[] key);
 
   /** Visits the key and value of every record of one type, in signed-byte order of the keys. */
-  void forEachRecord(RecordType recordType, BiConsumer<byte[], byte[]> visitor);
+  default void forEachRecord(RecordType recordType, BiConsumer<byte[], byte[]> visitor) {
+    scanRecords(
+        recordType,
+        Bytes.EMPTY,
+        (key, value) -> {
+          visitor.accept(key, value);
+          return true;
+        });
+  }
+
+  /** Like {@link #forEachRecord}, from {@code startKey} on and while the visitor returns true. */
+  void scanRecords(RecordType recordType, byte[] startKey, BiPredicate<byte[], byte[]> visitor);
 
   /** Returns the level whose formats the cluster may write. */
   default FeatureLevel getFeatureLevel() {
@@ -142,6 +166,9 @@ public interface NamespaceView {
 
   /** Returns whether a deleted subtree waits for {@code EditBuilder.freeDetached}. */
   boolean hasDetachedDirectories();
+
+  /** Returns whether any directory has ever been snapshottable. */
+  boolean hasUsedSnapshots();
 
   /** Returns the lowest unused directory number above {@code directory}. Latest view only. */
   int findFreeDirectoryAfter(int directory);

@@ -30,6 +30,16 @@ public final class Opcode {
   public static final int RAISE_COUNTERS = 35;
   public static final int SET_FEATURE_LEVEL = 36;
 
+  // Snapshots.
+  public static final int SET_SNAPSHOTTABLE = 40;
+  public static final int CREATE_SNAPSHOT = 41;
+  public static final int RENAME_SNAPSHOT = 42;
+  public static final int DELETE_SNAPSHOT = 43;
+  public static final int FREE_SNAPSHOTS = 44;
+  public static final int COPY_LAST_BLOCK = 45;
+  public static final int RECORD_ACCESS = 46;
+  public static final int FREE_DETACHED_SUBTREE = 47;
+
   // Local: only EditCompactor writes these, and they are never journaled.
   public static final int SET_EARLY_TIMES = 250;
   public static final int MOVE_STAGED = 251;

@@ -21,6 +21,9 @@ public final class CompactedEdits {
 
   long excessUndoBytes;
 
+  /** If true, the other fields are incomplete. */
+  boolean hasSnapshotPrimitives;
+
   CompactedEdits() {}
 
   /** Returns the undo bytes that are not proportional to the edits' size ({@link ReplayCost}). */

@@ -52,6 +52,9 @@ public final class EditCompactor {
     EditCompactor compactor = new EditCompactor(tables);
     compactor.primitives.wrapArray(bytes, start, end);
     compactor.findFoldableFiles();
+    if (compactor.result.hasSnapshotPrimitives) {
+      return compactor.result;
+    }
     compactor.primitives.wrapArray(bytes, start, end);
     compactor.rewritePrimitives();
     compactor.result.stagedFiles.finishPlan();
@@ -101,6 +104,15 @@ public final class EditCompactor {
             Opcode.REMOVE_RECORD,
             Opcode.SET_FEATURE_LEVEL,
             Opcode.RAISE_COUNTERS -> {}
+        case Opcode.SET_SNAPSHOTTABLE,
+            Opcode.CREATE_SNAPSHOT,
+            Opcode.RENAME_SNAPSHOT,
+            Opcode.DELETE_SNAPSHOT,
+            Opcode.FREE_SNAPSHOTS,
+            Opcode.COPY_LAST_BLOCK,
+            Opcode.RECORD_ACCESS,
+            Opcode.FREE_DETACHED_SUBTREE ->
+            result.hasSnapshotPrimitives = true;
         default -> throw Opcode.createUnknownError(opcode);
       }
     }

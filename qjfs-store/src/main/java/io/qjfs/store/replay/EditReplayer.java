@@ -37,7 +37,15 @@ public final class EditReplayer {
     previousSliceEvents = latest.blockEvents.newQueueWithSameListener();
   }
 
+  /** Staged files bypass the code that preserves snapshots. */
+  public boolean canReplay(CompactedEdits edits) {
+    return !edits.hasSnapshotPrimitives && !latest.counters.hasSnapshotHistory;
+  }
+
   public void replayEdits(CompactedEdits edits) {
+    if (!canReplay(edits)) {
+      throw new IllegalStateException("Compacted edits cannot be replayed beside snapshots");
+    }
     stager.runWithStagedFiles(edits.stagedFiles, () -> applySlices(edits));
     Counters folded = edits.counters;
     latest.counters.raiseLastValues(

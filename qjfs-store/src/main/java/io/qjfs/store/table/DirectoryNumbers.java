@@ -4,6 +4,7 @@ import io.qjfs.store.inode.NamespaceView;
 import java.util.Arrays;
 import java.util.NavigableSet;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 
 /**
  * Indexes derived from the latest directory rows: which numbers are in use, and which directories
@@ -57,6 +58,10 @@ public final class DirectoryNumbers {
 
   public int getDetachedCount() {
     return detachedRoots.size();
+  }
+
+  public Stream<Integer> streamDetached() {
+    return detachedRoots.stream();
   }
 
   public int getLowestDetached() {

@@ -69,7 +69,12 @@ final class EntryEncoder {
 
   private void writeNameAndValue(Inode entry, @Nullable UuidTable uuids) {
     output.clear();
-    names.encodeName(entry.name, uuids, output);
+    if (entry.type == EntryType.RECORD) {
+      // Keys contain binary numbers, which would fill the dictionary with templates.
+      NameCodec.encodeLiteral(entry.name, output);
+    } else {
+      names.encodeName(entry.name, uuids, output);
+    }
     int extensionIndex =
         entry.type == EntryType.FILE
             ? extensions.findOrAdmit(entry.extension, filter)

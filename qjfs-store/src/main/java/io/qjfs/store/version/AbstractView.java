@@ -5,8 +5,8 @@ import static io.qjfs.store.table.DirectoryRow.IDENTITY;
 import static io.qjfs.store.table.DirectoryRow.LINKS;
 import static io.qjfs.store.table.DirectoryRow.RECORDS_DIRECTORY;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
-import io.qjfs.store.encoding.Bytes;
 import io.qjfs.store.encoding.Name;
 import io.qjfs.store.heap.NodeHeap;
 import io.qjfs.store.inode.Counters;
@@ -24,7 +24,7 @@ import io.qjfs.store.tree.DirectoryReader;
 import io.qjfs.store.tree.TreeCursor;
 import java.util.ArrayDeque;
 import java.util.Arrays;
-import java.util.function.BiConsumer;
+import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** The queries that the latest and the published views share. Subclasses select the version. */
@@ -111,10 +111,14 @@ public abstract class AbstractView implements NamespaceView {
 
   @Override
   public final boolean isDirectoryReachable(int directory) {
+    return isDirectoryInUse(directory) && !(hasDetachedDirectories() && isDetached(directory));
+  }
+
+  @Override
+  public final boolean isDirectoryInUse(int directory) {
     return directory >= ROOT_DIRECTORY
         && directory <= tables.directories.getMaxDirectory()
-        && getField(directory, IDENTITY) != 0
-        && !(hasDetachedDirectories() && isDetached(directory));
+        && getField(directory, IDENTITY) != 0;
   }
 
   @Override
@@ -125,7 +129,7 @@ public abstract class AbstractView implements NamespaceView {
       if (length > MAX_PATH_LENGTH) {
         return ".../" + String.join("/", components);
       }
-      components.addFirst(findDirectoryName(child));
+      components.addFirst(new String(requireNonNull(findDirectoryName(child)), UTF_8));
       length += 1 + components.getFirst().length();
     }
     return "/" + String.join("/", components);
@@ -203,7 +207,7 @@ public abstract class AbstractView implements NamespaceView {
     if (root == NodeHeap.NULL || recordKey.length >= Name.MAX_LENGTH) {
       return null;
     }
-    setRecordKey(recordType, recordKey);
+    recordType.encodeName(recordKey, key);
     if (!cursor.seekName(root, key)) {
       return null;
     }
@@ -212,8 +216,9 @@ public abstract class AbstractView implements NamespaceView {
   }
 
   @Override
-  public final void forEachRecord(RecordType recordType, BiConsumer<byte[], byte[]> visitor) {
-    setRecordKey(recordType, Bytes.EMPTY);
+  public final void scanRecords(
+      RecordType recordType, byte[] startKey, BiPredicate<byte[], byte[]> visitor) {
+    recordType.encodeName(startKey, key);
     TreeCursor scan = acquireScanCursor();
     for (boolean hasEntry = scan.seekCeiling(getRoot(RECORDS_DIRECTORY), key);
         hasEntry;
@@ -223,7 +228,9 @@ public abstract class AbstractView implements NamespaceView {
         break;
       }
       scan.readValue(scratch);
-      visitor.accept(Arrays.copyOfRange(key.bytes, 1, key.length), scratch.extension);
+      if (!visitor.test(Arrays.copyOfRange(key.bytes, 1, key.length), scratch.extension)) {
+        break;
+      }
     }
     idleScanCursors.push(scan);
   }
@@ -251,6 +258,11 @@ public abstract class AbstractView implements NamespaceView {
   @Override
   public final boolean hasDetachedDirectories() {
     return getCounters().detachedDirectoryCount != 0;
+  }
+
+  @Override
+  public final boolean hasUsedSnapshots() {
+    return getCounters().hasUsedSnapshots;
   }
 
   private boolean seekChild(int directory, byte[] name, int offset, int length) {
@@ -289,15 +301,18 @@ public abstract class AbstractView implements NamespaceView {
         result);
   }
 
-  private String findDirectoryName(int directory) {
+  @Override
+  public final byte @Nullable [] findDirectoryName(int directory) {
+    if (getParent(directory) == NO_DIRECTORY) {
+      return null;
+    }
     int root = getChildrenRoot(getParent(directory));
     for (boolean hasEntry = cursor.seekHigher(root, DirectoryReader.EMPTY_NAME);
         hasEntry;
         hasEntry = cursor.moveToNext()) {
-      cursor.readValue(scratch);
-      if (scratch.getDirectory() == directory) {
+      if (cursor.readSubdirectory() == directory) {
         cursor.readName(key);
-        return key.toString();
+        return key.toArray();
       }
     }
     throw new IllegalStateException("Directory is not in its parent: directory=" + directory);
@@ -320,12 +335,6 @@ public abstract class AbstractView implements NamespaceView {
 
   private int getRoot(int directory) {
     return DirectoryRow.getRoot(getField(directory, LINKS));
-  }
-
-  private void setRecordKey(RecordType recordType, byte[] recordKey) {
-    key.bytes[0] = recordType.getCode();
-    System.arraycopy(recordKey, 0, key.bytes, 1, recordKey.length);
-    key.setLength(recordKey.length + 1);
   }
 
   private TreeCursor acquireScanCursor() {

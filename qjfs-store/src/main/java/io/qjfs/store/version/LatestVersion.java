@@ -1,6 +1,9 @@
 package io.qjfs.store.version;
 
+import io.qjfs.store.encoding.Bytes;
 import io.qjfs.store.heap.VersionedAllocator;
+import io.qjfs.store.history.HistoryReader;
+import io.qjfs.store.history.SnapshotCoverage;
 import io.qjfs.store.inode.BlockEventQueue;
 import io.qjfs.store.inode.BlockListener;
 import io.qjfs.store.inode.Counters;
@@ -29,6 +32,7 @@ public final class LatestVersion extends AbstractView {
   public final MemoryAccounts accounts;
   public final DirectoryChangeTracker directoryChanges = new DirectoryChangeTracker();
 
+  public final SnapshotCoverage snapshots = new SnapshotCoverage(this);
   private long versionNumber = 1;
 
   // The last record that was not found. Every change looks up the same one, for safe mode.
@@ -48,6 +52,17 @@ public final class LatestVersion extends AbstractView {
     allocator = new VersionedAllocator(tables.heap);
     summaries = new SummaryBuffer(tables.directories);
     blockEvents = new BlockEventQueue(listener);
+    snapshots.reloadSnapshots();
+    refreshSnapshotFlags();
+  }
+
+  /** Derives the flags in {@link #counters} from the records. */
+  public void refreshSnapshotFlags() {
+    counters.hasUsedSnapshots = getRecord(RecordType.SNAPSHOT_COUNTERS, Bytes.EMPTY) != null;
+    counters.hasSnapshotHistory =
+        snapshots.hasSnapshots()
+            || HistoryReader.hasDeletedSnapshots(this)
+            || HistoryReader.findKey(this, RecordType.FILE_HISTORY, Bytes.EMPTY) != null;
   }
 
   /** Returns the current state as a sealed version and begins the next one. */
@@ -81,6 +96,7 @@ public final class LatestVersion extends AbstractView {
     accounts.rollBack();
     invalidateAbsentRecord();
     counters.copyFrom(published.counters());
+    snapshots.reloadSnapshots();
     return sealVersion(published.txid());
   }
 
@@ -111,7 +127,7 @@ public final class LatestVersion extends AbstractView {
       return null;
     }
     byte[] value = super.getRecord(recordType, recordKey);
-    if (value == null) {
+    if (value == null && recordType == RecordType.SETTING) {
       absentRecordType = recordType;
       absentRecordKey = recordKey.clone();
     }
@@ -141,7 +157,8 @@ public final class LatestVersion extends AbstractView {
 
   @Override
   public boolean readFileOfIncompleteBlock(long blockId, Inode result) {
-    return readOpenFile(tables.openFiles.findInodeId(blockId), result);
+    return readOpenFile(tables.openFiles.findInodeId(blockId), result)
+        || HistoryReader.readDeletedOpenFile(this, blockId, result);
   }
 
   @Override

@@ -63,7 +63,7 @@ class ImageLayoutTest {
     }
 
     assertThat("version=%d hash=%016x".formatted(ImageFormat.VERSION, hash))
-        .isEqualTo("version=5 hash=4b3fc3a85e830d09");
+        .isEqualTo("version=6 hash=f0f445be769de741");
   }
 
   @Test

@@ -1,12 +1,14 @@
 package io.qjfs.simulation.namespace;
 
 import io.qjfs.common.ChunkSink;
+import io.qjfs.common.FeatureLevel;
 import io.qjfs.server.retry.RetryLimits;
 import io.qjfs.server.retry.RetryTable;
 import io.qjfs.server.state.ReplicatedState;
 import io.qjfs.server.state.StateLoader;
 import io.qjfs.server.state.StateSnapshot;
 import io.qjfs.store.NamespaceStore;
+import io.qjfs.store.edit.EditBuilder;
 import io.qjfs.store.inode.BlockListener;
 import io.qjfs.store.inode.InodeAttributes;
 import java.io.IOException;
@@ -22,10 +24,17 @@ record Checkpoint(List<Chunk> chunks) {
   record Chunk(int type, ByteBuffer content) {}
 
   /** Returns the checkpoint of a formatted namespace. */
-  static Checkpoint createEmpty() {
+  static Checkpoint createEmpty(FeatureLevel level) {
     var root = new InodeAttributes(SimulatedCall.CALLER.user(), "supergroup", 0, 0, 0);
     NamespaceStore store =
         NamespaceStore.createEmpty(PipelineServer.MEMORY_LIMIT_BYTES, BlockListener.NONE, root);
+    if (level != FeatureLevel.BASE) {
+      var edit = new EditBuilder().reset(store.getLatestView());
+      edit.setFeatureLevel(level);
+      store.apply(edit.getPrimitives());
+      store.sealVersion(0);
+      store.publish(0);
+    }
     try (var state = new ReplicatedState(store, new RetryTable(new RetryLimits(2, 2, 1)))) {
       return writeSnapshot(state.pinSnapshot());
     }

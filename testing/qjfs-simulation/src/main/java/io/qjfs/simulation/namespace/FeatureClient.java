@@ -2,6 +2,8 @@ package io.qjfs.simulation.namespace;
 
 import io.qjfs.simulation.invariant.ExactlyOnce;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Queue;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -13,17 +15,29 @@ import org.apache.hadoop.hdfs.protocol.proto.AclProtos.GetAclStatusResponseProto
 import org.apache.hadoop.hdfs.protocol.proto.AclProtos.ModifyAclEntriesRequestProto;
 import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.AddBlockRequestProto;
 import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.AddBlockResponseProto;
+import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.AllowSnapshotRequestProto;
 import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.AppendRequestProto;
 import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.CompleteRequestProto;
 import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.CompleteResponseProto;
 import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.ConcatRequestProto;
+import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.CreateSnapshotRequestProto;
+import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.DeleteRequestProto;
+import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.DeleteResponseProto;
+import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.DeleteSnapshotRequestProto;
 import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.FsyncRequestProto;
+import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.GetBlockLocationsRequestProto;
+import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.GetBlockLocationsResponseProto;
 import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.GetFileInfoRequestProto;
 import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.GetFileInfoResponseProto;
 import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.GetQuotaUsageRequestProto;
 import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.GetQuotaUsageResponseProto;
+import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.GetSnapshotDiffReportRequestProto;
+import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.GetSnapshotDiffReportResponseProto;
 import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.RecoverLeaseRequestProto;
 import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.RecoverLeaseResponseProto;
+import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.RenameRequestProto;
+import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.RenameResponseProto;
+import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.RenameSnapshotRequestProto;
 import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.SetQuotaRequestProto;
 import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.TruncateRequestProto;
 import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.TruncateResponseProto;
@@ -36,8 +50,9 @@ import org.apache.hadoop.thirdparty.protobuf.MessageLite;
 
 /**
  * Repeats one script in a new directory each time: fsync, append, lease recovery, concat, truncate,
- * quota, ACL and extended attribute changes. Each is either followed by a read of its effect, or
- * fails if it is lost or applied twice. Lengths are whole blocks, so no block recovery is needed.
+ * snapshot, quota, ACL and extended attribute changes. Each is either followed by a read of its
+ * effect, or fails if it is lost or applied twice. Lengths are whole blocks, so no block recovery
+ * is needed.
  */
 final class FeatureClient {
   private static final int BLOCK_BYTES = FileWriterClient.BLOCK_BYTES;
@@ -55,6 +70,7 @@ final class FeatureClient {
   private final NamespaceWorkload workload;
   private final RetryingClient client;
   private final Queue<Step> steps = new ArrayDeque<>();
+  private final List<Long> writtenBlockIds = new ArrayList<>();
   private int directoryCount;
   private String clientName = "";
   private ExtendedBlockProto lastBlock = ExtendedBlockProto.getDefaultInstance();
@@ -67,7 +83,11 @@ final class FeatureClient {
   void sendNextCall(Runnable onDone) {
     if (steps.isEmpty()) {
       clientName = "features" + directoryCount++;
+      writtenBlockIds.clear();
       addFileSteps("/" + clientName + "/a", "/" + clientName + "/b");
+      if (workload.hasSnapshots) {
+        addSnapshotChecks("/" + clientName);
+      }
       addAttributeSteps("/" + clientName);
     }
     Step step = steps.element();
@@ -98,6 +118,9 @@ final class FeatureClient {
     addWriteSteps(otherPath);
     addStep("concat", ConcatRequestProto.newBuilder().setTrg(path).addSrcs(otherPath), _ -> true);
     addLengthCheck(path, 2L * BLOCK_BYTES);
+    if (workload.hasSnapshots) {
+      addSnapshotCreation("/" + clientName);
+    }
     addStep(
         "append",
         AppendRequestProto.newBuilder().setSrc(path).setClientName(clientName),
@@ -126,6 +149,7 @@ final class FeatureClient {
               LocatedBlockProto located =
                   reply.parseResponse(AddBlockResponseProto.parser()).getBlock();
               lastBlock = workload.writeReplicas(located, BLOCK_BYTES);
+              writtenBlockIds.add(lastBlock.getBlockId());
               return located.getLocsCount() == 0 ? Outcome.ABANDON : Outcome.NEXT;
             }));
     addStep(
@@ -145,6 +169,78 @@ final class FeatureClient {
                 reply.parseResponse(CompleteResponseProto.parser()).getResult()
                     ? Outcome.NEXT
                     : Outcome.REPEAT));
+  }
+
+  private void addSnapshotCreation(String path) {
+    addStep(
+        "allowSnapshot", AllowSnapshotRequestProto.newBuilder().setSnapshotRoot(path), _ -> true);
+    addStep(
+        "createSnapshot",
+        CreateSnapshotRequestProto.newBuilder().setSnapshotRoot(path).setSnapshotName("s"),
+        _ -> {
+          writtenBlockIds.forEach(workload.invariants.storageFencing()::addLiveBlock);
+          return true;
+        });
+  }
+
+  /** The truncated file leaves the directory and is deleted. Every second snapshot stays. */
+  private void addSnapshotChecks(String path) {
+    addStep(
+        "rename",
+        RenameRequestProto.newBuilder().setSrc(path + "/a").setDst(path + "-moved"),
+        reply -> reply.parseResponse(RenameResponseProto.parser()).getResult());
+    addStep(
+        "delete",
+        DeleteRequestProto.newBuilder().setSrc(path + "-moved").setRecursive(false),
+        reply -> reply.parseResponse(DeleteResponseProto.parser()).getResult());
+    addStep(
+        "getSnapshotDiffReport",
+        GetSnapshotDiffReportRequestProto.newBuilder()
+            .setSnapshotRoot(path)
+            .setFromSnapshot("s")
+            .setToSnapshot(""),
+        reply ->
+            reply
+                .parseResponse(GetSnapshotDiffReportResponseProto.parser())
+                .getDiffReport()
+                .getDiffReportEntriesList()
+                .stream()
+                .map(entry -> entry.getModificationLabel() + entry.getFullpath().toStringUtf8())
+                .toList()
+                .equals(List.of("M", "-a")));
+    addStep(
+        "renameSnapshot",
+        RenameSnapshotRequestProto.newBuilder()
+            .setSnapshotRoot(path)
+            .setSnapshotOldName("s")
+            .setSnapshotNewName("t"),
+        _ -> true);
+    boolean isKept = directoryCount % 2 == 0;
+    addStep(
+        "getBlockLocations",
+        GetBlockLocationsRequestProto.newBuilder()
+            .setSrc(path + "/.snapshot/t/a")
+            .setOffset(0)
+            .setLength(2L * BLOCK_BYTES),
+        reply -> {
+          if (!isKept) {
+            writtenBlockIds.forEach(workload.invariants.storageFencing()::removeLiveBlock);
+          }
+          return reply
+              .parseResponse(GetBlockLocationsResponseProto.parser())
+              .getLocations()
+              .getBlocksList()
+              .stream()
+              .map(block -> block.getB().getBlockId())
+              .toList()
+              .equals(writtenBlockIds);
+        });
+    if (!isKept) {
+      addStep(
+          "deleteSnapshot",
+          DeleteSnapshotRequestProto.newBuilder().setSnapshotRoot(path).setSnapshotName("t"),
+          _ -> true);
+    }
   }
 
   private void addLengthCheck(String path, long expectedLength) {

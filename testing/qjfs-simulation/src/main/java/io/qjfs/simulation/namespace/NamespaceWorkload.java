@@ -1,5 +1,6 @@
 package io.qjfs.simulation.namespace;
 
+import io.qjfs.common.FeatureLevel;
 import io.qjfs.common.JournalId;
 import io.qjfs.server.retry.RetryLimits;
 import io.qjfs.simulation.cluster.CheckpointStore;
@@ -27,7 +28,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs a {@link PipelineServer} on each namespace server, with clients and storage nodes. */
 public final class NamespaceWorkload implements Workload {
-  private static final Checkpoint EMPTY_CHECKPOINT = Checkpoint.createEmpty();
+  private static final Checkpoint EMPTY_CHECKPOINT = Checkpoint.createEmpty(FeatureLevel.BASE);
+  private static final Checkpoint UPGRADED_CHECKPOINT = Checkpoint.createEmpty(FeatureLevel.LATEST);
   private static final int DIRECTORY_COUNT = 2;
   private static final int FILE_WRITER_COUNT = 4;
   private static final double COPY_PROBABILITY = 0.7;
@@ -40,6 +42,9 @@ public final class NamespaceWorkload implements Workload {
   final TailedBatches tailedBatches = new TailedBatches();
   final RetryLimits retryLimits;
   final boolean hasStandbyReads;
+
+  /** Not in every seed, because snapshots disable the compaction of replayed edits. */
+  final boolean hasSnapshots;
 
   /** False makes every server start from its checkpoint. */
   boolean allowsCopies = true;
@@ -59,7 +64,9 @@ public final class NamespaceWorkload implements Workload {
     this.world = cluster.getWorld();
     this.invariants = invariants;
     hasStandbyReads = world.drawBoolean(0.5);
-    checkpoints = new CheckpointStore<>(cluster, EMPTY_CHECKPOINT);
+    hasSnapshots = world.drawBoolean(0.4);
+    checkpoints =
+        new CheckpointStore<>(cluster, hasSnapshots ? UPGRADED_CHECKPOINT : EMPTY_CHECKPOINT);
     cluster.addObserver(tailedBatches);
     retryLimits =
         new RetryLimits(

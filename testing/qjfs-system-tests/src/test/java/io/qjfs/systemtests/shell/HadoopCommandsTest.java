@@ -19,6 +19,8 @@ import org.apache.hadoop.fs.FsShell;
 import org.apache.hadoop.hdfs.tools.DFSAdmin;
 import org.apache.hadoop.hdfs.tools.DFSHAAdmin;
 import org.apache.hadoop.hdfs.tools.GetGroups;
+import org.apache.hadoop.hdfs.tools.snapshot.LsSnapshot;
+import org.apache.hadoop.hdfs.tools.snapshot.SnapshotDiff;
 import org.apache.hadoop.util.Tool;
 import org.apache.hadoop.util.ToolRunner;
 import org.junit.jupiter.api.AutoClose;
@@ -27,7 +29,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Isolated;
 
-/** Every {@code hdfs dfs} command that needs no snapshot, and {@code hdfs dfsadmin}. */
+/** Every {@code hdfs dfs} command, the snapshot tools, and {@code hdfs dfsadmin}. */
 @Isolated("Hadoop's tools print to System.out")
 class HadoopCommandsTest {
   private static final String CONTENT = "first line\nsecond line\n";
@@ -92,6 +94,42 @@ class HadoopCommandsTest {
     runShell("-truncate -w 5 /edit/a");
 
     assertThat(runShell("-cat /edit/*")).isEqualTo("first");
+  }
+
+  @Test
+  void keepsAndComparesSnapshots() throws Exception {
+    for (String name : List.of("appended", "deleted", "moved", "truncated")) {
+      runShell("-appendToFile " + localFile + " /kept/" + name);
+    }
+    runAdmin("-allowSnapshot /kept");
+    runShell("-createSnapshot /kept draft");
+    runShell("-renameSnapshot /kept draft first");
+    runShell("-appendToFile " + localFile + " /kept/appended");
+    runShell("-rm -skipTrash /kept/deleted");
+    runShell("-mv /kept/moved /kept/renamed");
+    runShell("-truncate -w 5 /kept/truncated");
+    runShell("-createSnapshot /kept second");
+
+    assertThat(runShell("-cat /kept/.snapshot/first/*")).isEqualTo(CONTENT.repeat(4));
+    assertThat(runShell("-cat /kept/*")).isEqualTo(CONTENT.repeat(3) + "first");
+    assertThat(runShell("-checksum /kept/.snapshot/first/appended").split("\t")[2])
+        .isEqualTo(runShell("-checksum /kept/renamed").split("\t")[2]);
+    for (String later : List.of("second", ".")) {
+      assertThat(runTool(new SnapshotDiff(), "/kept first " + later, 0).lines().skip(1))
+          .containsExactly(
+              "M\t.",
+              "-\t./deleted",
+              "R\t./moved -> ./renamed",
+              "M\t./appended",
+              "M\t./truncated",
+              "");
+    }
+    assertThat(runTool(new LsSnapshot(), "/kept", 0))
+        .contains("/kept/.snapshot/first", "/kept/.snapshot/second");
+    assertThat(runFailingShell("-rm -r -skipTrash /kept")).contains("already has snapshots");
+    runShell("-deleteSnapshot /kept first");
+    runShell("-deleteSnapshot /kept second");
+    runAdmin("-disallowSnapshot /kept");
   }
 
   @Test

@@ -1,0 +1,50 @@
+# Snapshots
+
+## Problem
+
+HDFS sites use snapshots against mistaken deletes and for `distcp -diff`. The store has versions, but they are local and not durable, and a
+delete frees blocks at once. HDFS's own design is weak in two places: deleting a snapshot walks its tree under the lock (70 s in HDFS-11225),
+and a diff walks the whole tree.
+
+## Options
+
+Only the last one was built. The others were rejected on paper.
+
+| Option | Why not |
+|---|---|
+| Keep the copy-on-write trees of a version | Creation is constant and a read is as fast as a current one. But a checkpoint is logical, so it would store each snapshot whole, or need a second, physical format. A changed file keeps a 1 KiB leaf. |
+| Old entries by (snapshot, directory, name), and retain a removed block if its ID is at most the snapshot's last block ID | A read probes every later snapshot, changed or not. The ID rule retains the blocks of every old file that is moved in and deleted, and does not say which snapshot frees them. |
+| Old entries by (directory, name, snapshot) | One probe per read. But the deletion of a snapshot needs a second record per change, and a diff reads the changes of all snapshots. |
+| Old entries in hidden directories | About 50 bytes per change instead of 156, through the leaf encodings. But the loader, the summaries and the block index would each need to know hidden directories. |
+| **Versions per directory, in generic records, with reference counts per file** | Chosen. Checkpoints, images, retained memory, backups, rollback and the digest needed no change, except 15 lines that load retained blocks. |
+
+[The design](../docs/internals/snapshots.md) has three ideas beyond HDFS's lists of diffs:
+
+- **Coverage is derived from the parent.** HDFS needs reference inodes for renames. Here a moved directory gets one record with the snapshots that
+  contained it, and no result changes through a move, so the cache survives the site's 250 directory renames per second.
+- **Ancestors get a version too.** That gives a snapshot's summary in constant time, and tells a diff where to descend.
+- **A snapshot's label is an inode ID.** A file that is newer than every snapshot is recognized by one comparison, so `addBlock` and `complete`
+  read no record.
+
+## Decisions that were not obvious
+
+- **Reads do not save access times.** The first version did, as HDFS does by default. The site reads each of its 400 million files about once a
+  day, which is 60 GB per daily snapshot. Not updating the times at all would make cold files of everything.
+- **A recursive delete adds memory.** An image is three times as large as the inode that it replaces, so a mistaken `rm -r /` could have
+  exhausted the memory of every server, in exactly the case that snapshots are for. A detached subtree is readable in place, so its freeing now
+  pauses below an eighth of free memory. Keeping unchanged subtrees detached for good would be better still, but then every `readOpenFile`
+  walks its ancestors.
+- **No compaction beside snapshots.** `FileStager` moves files without the editors. Teaching it would have been a second implementation of every rule.
+- **A deleted open file's block is recovered.** HDFS leaves it under construction, so it is never replicated again, and a restart of its DataNodes
+  makes it unreadable.
+- **No highest replication.** A load reports a shared block with its file's replication, before it has seen the history.
+- **A diff scans the entries of a directory that has a changed subdirectory.** Edits name directories by number, and only the parent's tree has
+  the name. Storing it would move that scan to the sequencer, once for each changed subdirectory.
+
+## Mistakes
+
+- While a deleted snapshot is being merged, new changes must go to its version and not to the earlier one, which takes precedence in reads.
+  A name whose absence has already been merged then looks unchanged, and a new file got an image that no later edit looked for.
+- A DataNode's result of a copy names the source block. The first version mapped that ID for the attempt, but not for the holder, so no copy finished.
+- The index receives a recovery before the version is published, so the first evaluation could miss the copy's source and order a truncation
+  in place. `CopySources.knowsBlock` makes it wait.

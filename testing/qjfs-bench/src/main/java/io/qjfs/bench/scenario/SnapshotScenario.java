@@ -1,0 +1,99 @@
+package io.qjfs.bench.scenario;
+
+import io.qjfs.bench.workload.LoadSample;
+import io.qjfs.bench.workload.SiteLoad;
+import io.qjfs.storagesim.site.SiteInode;
+import io.qjfs.storagesim.site.SiteModel;
+import java.io.IOException;
+import org.apache.hadoop.fs.Path;
+import org.apache.hadoop.hdfs.DistributedFileSystem;
+
+/**
+ * Measures the site's calls while the root has snapshots, while the large subtree is deleted below
+ * them, during a diff, and while the snapshots are freed.
+ */
+final class SnapshotScenario {
+  private static final Path ROOT = new Path("/");
+  private static final int SNAPSHOT_COUNT = 30;
+
+  private final ScenarioRun run;
+  private final DistributedFileSystem fileSystem;
+  private LoadSample allCalls;
+
+  private SnapshotScenario(ScenarioRun run, DistributedFileSystem fileSystem) {
+    this.run = run;
+    this.fileSystem = fileSystem;
+    allCalls = run.measureLoad(0);
+  }
+
+  static LoadSample runSnapshots(ScenarioRun run) throws IOException {
+    SiteLoad load = run.getLoad();
+    SiteModel model = load.getNamespace().getModel();
+    SiteInode subtree = model.newInode().selectInode(model.getLargeSubtree());
+    if (load.getNamespace().isExcluded(subtree)) {
+      throw new IllegalStateException("An earlier scenario has deleted the large subtree");
+    }
+    load.getNamespace().excludeLargeSubtree();
+    load.stopLoad();
+    load.startSiteLoad();
+    try (DistributedFileSystem fileSystem = load.openSuperuserFileSystem()) {
+      var scenario = new SnapshotScenario(run, fileSystem);
+      scenario.measurePhases(subtree);
+      return scenario.allCalls.appendSample(run.finishLoad());
+    }
+  }
+
+  private void measurePhases(SiteInode subtree) throws IOException {
+    recordSample("healthy", run.measureLoad(10));
+    fileSystem.allowSnapshot(ROOT);
+    double slowestSeconds = 0;
+    for (int index = 0; index < SNAPSHOT_COUNT; index++) {
+      long startNanos = System.nanoTime();
+      fileSystem.createSnapshot(ROOT, "s" + index);
+      slowestSeconds = Math.max(slowestSeconds, ScenarioRun.getSecondsSince(startNanos));
+      ScenarioRun.sleepSeconds(0.5);
+    }
+    run.getResult().putFigure("slowestCreationMs", 1e3 * slowestSeconds);
+    recordSample("creations", run.getLoad().takeSample());
+    recordSample("withSnapshots", run.measureLoad(10));
+
+    fileSystem.delete(new Path(subtree.getPath()), true);
+    run.getResult().putValue("deletedFiles", subtree.getSummary().fileCount());
+    recordSample("delete", run.measureLoad(run.getSeconds()));
+    long keptCount =
+        fileSystem.getContentSummary(new Path("/.snapshot/s0" + subtree.getPath())).getFileCount();
+    if (keptCount != subtree.getSummary().fileCount()) {
+      run.getLoad()
+          .recordWrongAnswer(
+              "Files of the deleted subtree in a snapshot: expected=%d, actual=%d"
+                  .formatted(subtree.getSummary().fileCount(), keptCount));
+    }
+
+    fileSystem.createSnapshot(ROOT, "s" + SNAPSHOT_COUNT);
+    long startNanos = System.nanoTime();
+    run.getResult()
+        .putValue(
+            "diffEntries",
+            fileSystem
+                .getSnapshotDiffReport(ROOT, "s0", "s" + SNAPSHOT_COUNT)
+                .getDiffList()
+                .size());
+    run.getResult().putFigure("diffSeconds", ScenarioRun.getSecondsSince(startNanos));
+    recordSample("diff", run.getLoad().takeSample());
+
+    startNanos = System.nanoTime();
+    for (int index = 0; index <= SNAPSHOT_COUNT; index++) {
+      fileSystem.deleteSnapshot(ROOT, "s" + index);
+    }
+    while (fileSystem.getContentSummary(ROOT).getSnapshotFileCount() > 0) {
+      ScenarioRun.sleepSeconds(0.2);
+    }
+    run.getResult().putFigure("freeingSeconds", ScenarioRun.getSecondsSince(startNanos));
+    recordSample("freeing", run.getLoad().takeSample());
+    fileSystem.disallowSnapshot(ROOT);
+  }
+
+  private void recordSample(String name, LoadSample sample) {
+    allCalls = allCalls.appendSample(run.putLatencies(name, sample));
+  }
+}
