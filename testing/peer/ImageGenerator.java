@@ -66,9 +66,9 @@ public final class ImageGenerator {
   public static void main(String[] arguments) throws IOException {
     var file = new File(arguments[0]);
     double scale = Double.parseDouble(arguments[1]);
-    int nodeCount = SiteParameters.getDefaultNodeCount(scale);
     SiteAge age = SiteAge.valueOf(arguments[3].toUpperCase(Locale.ROOT));
     long seed = Long.parseLong(arguments[2]);
+    int nodeCount = SiteParameters.getDefaultNodeCount(scale, age);
     var parameters = new SiteParameters(scale, seed, nodeCount, age != SiteAge.IMPORTED, age);
     try (var image = new RandomAccessFile(file, "rw")) {
       var generator = new ImageGenerator(new SiteModel(parameters), image);

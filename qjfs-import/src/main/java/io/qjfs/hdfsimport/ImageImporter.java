@@ -4,6 +4,7 @@ import io.qjfs.common.ChunkSink;
 import io.qjfs.common.Failures;
 import io.qjfs.common.FeatureLevel;
 import io.qjfs.common.HeapBudget;
+import io.qjfs.namespace.erasure.PolicyTable;
 import io.qjfs.namespace.storage.HdfsImport;
 import io.qjfs.store.chunk.NamespaceChunkWriter;
 import io.qjfs.store.chunk.NamespaceChunkWriter.Totals;
@@ -45,6 +46,7 @@ public record ImageImporter(
   private static final int INODE_BYTES = 2;
   private static final int DIRECTORY_BYTES = 72;
   private static final int BLOCK_BYTES = 19;
+  private static final int GROUP_BYTES = 48;
 
   /** The chunks are valid only if this returns, because the image is verified meanwhile. */
   public ImportReport writeChunks(ChunkSink output) throws IOException {
@@ -81,9 +83,11 @@ public record ImageImporter(
     LaterEdits.checkEdits(source.path(), editsDirectory, nameSystem.getTransactionId(), refusals);
     ImageFeatures.checkFeatures(image, nameSystem, refusals);
     List<StoredRecord> tokens = ImageTokens.readTokens(image, refusals);
+    PolicyTable policies = ImageFeatures.readPolicies(image);
     long lastBlockId = nameSystem.getLastAllocatedBlockId();
     var converter =
-        new InodeConverter(new AttributeConverter(image, refusals), refusals, lastBlockId);
+        new InodeConverter(
+            new AttributeConverter(image, policies, refusals), refusals, lastBlockId);
     LongAdder checkpointBytes = new LongAdder();
     ChunkSink sink =
         (chunkType, chunk) -> {
@@ -99,7 +103,7 @@ public record ImageImporter(
       var scanner = new InodeScanner(image, inodes.getNumInodes(), links, progress);
       scanner.partitionInodes(partitions, refusals);
       List<Totals> totals = new ArrayList<>(writePartitions(partitions, converter, sink));
-      totals.add(writeRecords(tokens, lastBlockId, sink));
+      totals.add(writeRecords(tokens, policies, lastBlockId, sink));
       totals.add(new Totals(0, inodes.getLastInodeId(), lastBlockId, nameSystem.getGenstampV2()));
       long digest = NamespaceChunkWriter.writeHeader(sink, totals);
       Map<Long, String> pathsById = scanner.resolvePaths(refusals.getExampleInodeIds());
@@ -152,9 +156,11 @@ public record ImageImporter(
     }
   }
 
-  private static Totals writeRecords(List<StoredRecord> tokens, long lastBlockId, ChunkSink sink)
+  private static Totals writeRecords(
+      List<StoredRecord> tokens, PolicyTable policies, long lastBlockId, ChunkSink sink)
       throws IOException {
     List<StoredRecord> records = new ArrayList<>(tokens);
+    records.add(policies.toRecord());
     records.add(new HdfsImport(lastBlockId, true).toRecord());
     records.add(StoredRecord.forFeatureLevel(FeatureLevel.LATEST));
     var writer = new NamespaceChunkWriter(sink);
@@ -165,6 +171,7 @@ public record ImageImporter(
   private static long estimateOverheadBytes(InodeConverter converter) {
     return INODE_BYTES * converter.fileCount.sum()
         + DIRECTORY_BYTES * converter.directoryCount.sum()
-        + BLOCK_BYTES * converter.blockCount.sum();
+        + BLOCK_BYTES * converter.blockCount.sum()
+        + GROUP_BYTES * converter.groupCount.sum();
   }
 }

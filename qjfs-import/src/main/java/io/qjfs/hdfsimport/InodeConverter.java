@@ -1,5 +1,7 @@
 package io.qjfs.hdfsimport;
 
+import io.qjfs.blocks.wire.InternalIds;
+import io.qjfs.common.StripeLayout;
 import io.qjfs.hdfsimport.PartitionFile.Entry;
 import io.qjfs.namespace.attribute.Quota;
 import io.qjfs.namespace.request.Limits;
@@ -16,6 +18,9 @@ import org.apache.hadoop.hdfs.server.namenode.FsImageProto.INodeSection.INodeFil
 
 /** Writes the inodes of an image as checkpoint records. Thread-safe. */
 final class InodeConverter {
+  /** Block groups are stored under the IDs below it. */
+  private static final long FIRST_HDFS_BLOCK_ID = 1L << 30;
+
   private static final Comparator<Entry> CHECKPOINT_ORDER =
       Comparator.comparingInt(Entry::directory)
           .thenComparing(Entry::isChild)
@@ -25,6 +30,7 @@ final class InodeConverter {
   final LongAdder directoryCount = new LongAdder();
   final LongAdder openFileCount = new LongAdder();
   final LongAdder blockCount = new LongAdder();
+  final LongAdder groupCount = new LongAdder();
 
   private final AttributeConverter attributes;
   private final Refusals refusals;
@@ -103,23 +109,35 @@ final class InodeConverter {
 
   private void writeFile(byte[] name, long inodeId, INodeFile file, NamespaceChunkWriter writer)
       throws IOException {
-    if (file.hasErasureCodingPolicyID()) {
-      refusals.addInode("Files with erasure coding", inodeId);
+    StripeLayout layout =
+        file.hasErasureCodingPolicyID()
+            ? attributes.convertLayout(
+                inodeId, policy -> policy.id() == file.getErasureCodingPolicyID())
+            : null;
+    if (file.hasErasureCodingPolicyID() && layout == null) {
+
       return;
     }
     attributes.checkStoragePolicy(inodeId, file.getStoragePolicyID());
     if (file.getReplication() > Limits.MAX_REPLICATION
-        || file.getPreferredBlockSize() > Limits.MAX_BLOCK_SIZE) {
+        || file.getPreferredBlockSize()
+            > Limits.MAX_BLOCK_SIZE / (layout == null ? 1 : layout.dataUnits())) {
       refusals.addInode("Files with more than 512 replicas or blocks above 1 TiB", inodeId);
     }
     List<StoredFile.Block> blocks =
         file.getBlocksList().stream()
-            .map(
-                block ->
-                    new StoredFile.Block(
-                        block.getBlockId(), block.getGenStamp(), block.getNumBytes()))
+            .map(block ->
+                new StoredFile.Block(
+                    layout == null ? block.getBlockId() : InternalIds.getRowId(block.getBlockId()),
+                    block.getGenStamp(),
+                    block.getNumBytes()))
             .toList();
-    if (blocks.stream().anyMatch(block -> block.blockId() <= 0 || block.blockId() > lastBlockId)) {
+    if (layout != null
+        && blocks.stream().anyMatch(block -> block.blockId() >= FIRST_HDFS_BLOCK_ID)) {
+      refusals.addInode(
+          "Erasure-coded files that follow the cluster's first 2^30 block groups", inodeId);
+    } else if (blocks.stream()
+        .anyMatch(block -> block.blockId() <= 0 || block.blockId() > lastBlockId)) {
       refusals.addInode("Files with random block IDs from before Hadoop 2.1 (copy them)", inodeId);
     }
     var stored =
@@ -127,7 +145,9 @@ final class InodeConverter {
             name,
             inodeId,
             attributes.convertAttributes(
-                file.getPermission(), file.getReplication(), file.getPreferredBlockSize()),
+                file.getPermission(),
+                layout == null ? file.getReplication() : layout.getCode(),
+                file.getPreferredBlockSize()),
             file.getModificationTime(),
             file.getAccessTime(),
             blocks);
@@ -144,5 +164,6 @@ final class InodeConverter {
     }
     fileCount.increment();
     blockCount.add(blocks.size());
+    groupCount.add(layout == null ? 0 : blocks.size());
   }
 }

@@ -1,5 +1,6 @@
 package io.qjfs.inventory;
 
+import io.qjfs.common.StripeLayout;
 import io.qjfs.store.inode.Inode;
 import java.util.Locale;
 import java.util.stream.IntStream;
@@ -18,7 +19,9 @@ enum Column {
   MODIFICATION_TIME(Type.TIME),
   ACCESS_TIME(Type.TIME),
   IS_OPEN(Type.BOOLEAN),
-  INODE_ID(Type.INTEGER);
+  INODE_ID(Type.INTEGER),
+  SPACE_CONSUMED(Type.INTEGER),
+  ERASURE_CODING_POLICY(Type.TEXT);
 
   /** A time is in milliseconds since 1970. */
   enum Type {
@@ -52,6 +55,12 @@ enum Column {
     return OCTAL_MODES[inode.getAttributes().getPermission() & MODE_MASK];
   }
 
+  /** Returns the empty string unless the inode is an erasure-coded file. */
+  static String formatPolicy(Inode inode) {
+    StripeLayout layout = inode.getAttributes().getStripeLayout();
+    return layout == null ? "" : layout.getPolicyName();
+  }
+
   /** Returns the value of a column that is not text. True is 1. */
   long getNumber(Inode inode) {
     return switch (this) {
@@ -59,12 +68,13 @@ enum Column {
       case SIZE -> inode.getLength();
       case BLOCKS -> inode.getBlockCount();
       case BLOCK_SIZE -> inode.getAttributes().getBlockSize();
-      case REPLICATION -> inode.getAttributes().getReplication();
+      case REPLICATION -> inode.getAttributes().getReportedReplication();
       case MODIFICATION_TIME -> inode.getModificationTime();
       case ACCESS_TIME -> inode.getAccessTime();
       case IS_OPEN -> inode.isOpen() ? 1 : 0;
       case INODE_ID -> inode.getId();
-      case PATH, OWNER, GROUP_NAME, PERMISSION ->
+      case SPACE_CONSUMED -> inode.getSpaceConsumed();
+      case PATH, OWNER, GROUP_NAME, PERMISSION, ERASURE_CODING_POLICY ->
           throw new IllegalArgumentException("Text column: " + this);
     };
   }

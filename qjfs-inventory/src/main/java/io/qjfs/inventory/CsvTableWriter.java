@@ -84,6 +84,7 @@ final class CsvTableWriter implements TableWriter {
               case OWNER -> escapeFormula(inode.getAttributes().getOwner());
               case GROUP_NAME -> escapeFormula(inode.getAttributes().getGroup());
               case PERMISSION -> Column.formatPermission(inode);
+              case ERASURE_CODING_POLICY -> Column.formatPolicy(inode);
               default -> formatNumber(column.getType(), column.getNumber(inode));
             };
       }

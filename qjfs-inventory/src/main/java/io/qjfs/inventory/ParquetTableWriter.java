@@ -83,7 +83,12 @@ final class ParquetTableWriter implements TableWriter {
     // These rarely repeat.
     for (Column column :
         new Column[] {
-          Column.PATH, Column.SIZE, Column.MODIFICATION_TIME, Column.ACCESS_TIME, Column.INODE_ID
+          Column.PATH,
+          Column.SIZE,
+          Column.SPACE_CONSUMED,
+          Column.MODIFICATION_TIME,
+          Column.ACCESS_TIME,
+          Column.INODE_ID
         }) {
       builder.withDictionaryEncoding(column.getName(), false);
     }
@@ -116,6 +121,9 @@ final class ParquetTableWriter implements TableWriter {
                   Binary.fromConstantByteArray(Column.formatPermission(inode).getBytes(UTF_8)),
                   0,
                   0);
+          case ERASURE_CODING_POLICY ->
+              writer.write(
+                  Binary.fromConstantByteArray(Column.formatPolicy(inode).getBytes(UTF_8)), 0, 0);
           case IS_DIRECTORY, IS_OPEN -> writer.write(column.getNumber(inode) != 0, 0, 0);
           default -> writer.write(column.getNumber(inode), 0, 0);
         }

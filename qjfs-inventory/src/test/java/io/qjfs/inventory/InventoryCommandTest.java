@@ -9,6 +9,7 @@ import io.qjfs.checkpoint.CheckpointRepository;
 import io.qjfs.checkpoint.CheckpointWriter;
 import io.qjfs.cli.QjfsCommand;
 import io.qjfs.cli.support.ExitCodes;
+import io.qjfs.common.StripeLayout;
 import io.qjfs.store.NamespaceStore;
 import io.qjfs.store.edit.EditBuilder;
 import io.qjfs.store.inode.BlockConstruction;
@@ -44,6 +45,7 @@ class InventoryCommandTest {
   private static final long OLD_MILLIS = 1_500_000_000_123L;
   private static final long FUTURE_MILLIS = 7_000_000_000_000L;
   private static final int SMALL_FILE_COUNT = 40_000;
+  private static final String STRIPED_SUFFIX = ".striped";
   private static final String FORMULA = "=1+1";
   private static final InodeAttributes DIRECTORY = new InodeAttributes("root", "007", 01777, 0, 0);
 
@@ -73,7 +75,13 @@ class InventoryCommandTest {
 
     void addFile(
         int parent, String path, String owner, long size, long accessMillis, boolean isOpen) {
-      var attributes = new InodeAttributes(owner, "staff", 0640, 3, BLOCK_SIZE);
+      var attributes =
+          new InodeAttributes(
+              owner,
+              "staff",
+              0640,
+              path.endsWith(STRIPED_SUFFIX) ? StripeLayout.RS_3_2.getCode() : 3,
+              BLOCK_SIZE);
       byte[] name = getName(path);
       long inodeId = ++lastInodeId;
       beginEdit().addFile(parent, name, inodeId, attributes, 0, NO_EXTENSION, name, name);
@@ -133,7 +141,7 @@ class InventoryCommandTest {
       boolean isOpen,
       long inodeId) {
     EXPECTED_ROWS.add(
-        "%s|%b|%s|%s|%04o|%d|%d|%d|%d|%d|%d|%b|%d"
+        "%s|%b|%s|%s|%04o|%d|%d|%d|%d|%d|%d|%b|%d|%d|%s"
             .formatted(
                 path,
                 isDirectory,
@@ -143,11 +151,13 @@ class InventoryCommandTest {
                 size,
                 blockCount,
                 attributes.getBlockSize(),
-                attributes.getReplication(),
+                attributes.isStriped() ? 1 : attributes.getReplication(),
                 modificationMillis,
                 accessMillis,
                 isOpen,
-                inodeId));
+                inodeId,
+                3 * (isOpen ? blockCount * BLOCK_SIZE : size),
+                attributes.isStriped() ? "RS-3-2-1024k" : "none"));
   }
 
   @BeforeAll
@@ -158,6 +168,9 @@ class InventoryCommandTest {
     namespace.addFile(data, "/data/unused", "alice", 5 * BLOCK_SIZE + 1, OLD_MILLIS + 1, false);
     namespace.addFile(data, "/data/open", "alice", BLOCK_SIZE + 7, FUTURE_MILLIS, true);
     namespace.addFile(data, "/data/a,\"b\"\r\n'é😀\\", FORMULA, 0, FUTURE_MILLIS, false);
+    // One data block and two parity blocks.
+    namespace.addFile(
+        data, "/data/cold" + STRIPED_SUFFIX, "alice", BLOCK_SIZE, FUTURE_MILLIS, false);
     String deepPath = "/data";
     for (int parent = data, depth = 0; depth < 100; depth++) {
       deepPath += "/" + "d".repeat(255);
@@ -228,7 +241,9 @@ class InventoryCommandTest {
     List<String> rows =
         runQuery(
             "SELECT * REPLACE (epoch_ms(modification_time) AS modification_time,"
-                + " epoch_ms(access_time) AS access_time) FROM "
+                + " epoch_ms(access_time) AS access_time,"
+                + " coalesce(nullif(erasure_coding_policy::TEXT, ''), 'none') AS"
+                + " erasure_coding_policy) FROM "
                 + table);
     List<String> expectedRows =
         EXPECTED_ROWS.stream()

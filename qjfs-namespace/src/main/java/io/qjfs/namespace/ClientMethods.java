@@ -14,6 +14,7 @@ import io.qjfs.namespace.directory.DirectoryMethods;
 import io.qjfs.namespace.directory.FreeRate;
 import io.qjfs.namespace.directory.InodeCreator;
 import io.qjfs.namespace.directory.TrashEmptier;
+import io.qjfs.namespace.erasure.PolicyMethods;
 import io.qjfs.namespace.file.FileMethods;
 import io.qjfs.namespace.file.WritePipelineMethods;
 import io.qjfs.namespace.lease.LeaseMethods;
@@ -104,6 +105,7 @@ public final class ClientMethods extends MethodTable {
     new DiffMethods(clockMillis).registerMethods(this);
     XattrMethods.registerMethods(this);
     FeatureQueries.registerMethods(this);
+    new PolicyMethods(blocks).registerMethods(this);
     BalancerMethods.registerMethods(this);
     SafeModeMethods.registerMethods(this, saveCheckpoint);
 

@@ -8,6 +8,7 @@ import io.qjfs.blocks.format.GenerationStamps;
 import io.qjfs.blocks.health.BlockHealth;
 import io.qjfs.blocks.health.BlockStatistics;
 import io.qjfs.blocks.health.UnhealthyBlockCounts;
+import io.qjfs.blocks.node.NodeKeys;
 import io.qjfs.blocks.node.StoredAddresses;
 import io.qjfs.blocks.node.StoredProcesses;
 import io.qjfs.blocks.policy.ExclusionTable;
@@ -173,7 +174,9 @@ public final class FakeBlockService implements BlockService {
       InetAddress clientAddress,
       long[] excludedKeys,
       PlacementHints hints) {
-    return LongStream.rangeClosed(1, layout.getTotalUnits()).toArray();
+    return LongStream.rangeClosed(1, layout.getTotalUnits())
+        .map(number -> NodeKeys.computeKey("node" + number))
+        .toArray();
   }
 
   @Override

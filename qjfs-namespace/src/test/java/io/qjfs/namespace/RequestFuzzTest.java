@@ -82,6 +82,19 @@ class RequestFuzzTest {
         sendRandomRequests(namespace, seed, List.of("addBlock", "complete", "concat"), succeeded);
       }
     }
+    for (int seed = 0; seed < SEED_COUNT / 3; seed++) {
+      try (NamespaceFixture namespace = new NamespaceFixture()) {
+        namespace.setFeatureLevel(FeatureLevel.LATEST);
+        namespace.callMethod(
+            ROOT,
+            "addErasureCodingPolicies",
+            "ecPolicies { id: 0 cellSize: 1024 schema { codecName: 'rs' dataUnits: 2 parityUnits: 1"
+                + " } }");
+        namespace.callMethod(ROOT, "enableErasureCodingPolicy", "ecPolicyName: 'RS-2-1-1k'");
+        namespace.callMethod(ROOT, "setErasureCodingPolicy", "src: '/' ecPolicyName: 'RS-2-1-1k'");
+        sendRandomRequests(namespace, seed, List.copyOf(supported), succeeded);
+      }
+    }
     assertThat(succeeded).as("methods that succeeded").containsAll(supported);
     try (NamespaceFixture namespace = new NamespaceFixture()) {
       for (int index = 0; index < 10; index++) {
@@ -162,24 +175,23 @@ class RequestFuzzTest {
           }
           prepared.prepareChange(change, false);
           String description = "seed=%d, step=%d, method=%s".formatted(seed, step, method);
-          pendingCommits.add(
-              () -> {
-                assertThat(
-                        formatResult(
-                            prepared, caller, change, () -> prepared.commitChange(method, change)))
-                    .as(description)
-                    .isEqualTo(
-                        formatResult(
-                            reference,
-                            caller,
-                            change,
-                            () ->
-                                reference.commitChange(
-                                    method,
-                                    ((ChangeMethod) reference.findMethod(method))
-                                        .parse(caller, request))));
-                assertThat(prepared.getDigest()).as(description).isEqualTo(reference.getDigest());
-              });
+          pendingCommits.add(() -> {
+            assertThat(
+                    formatResult(
+                        prepared, caller, change, () -> prepared.commitChange(method, change)))
+                .as(description)
+                .isEqualTo(
+                    formatResult(
+                        reference,
+                        caller,
+                        change,
+                        () ->
+                            reference.commitChange(
+                                method,
+                                ((ChangeMethod) reference.findMethod(method))
+                                    .parse(caller, request))));
+            assertThat(prepared.getDigest()).as(description).isEqualTo(reference.getDigest());
+          });
           if (pendingCommits.size() > 10) {
             pendingCommits.remove().run();
           }

@@ -43,6 +43,7 @@ public final class PathLookup {
   private @Nullable InodeAttributes ancestorAttributes;
   private byte[] ancestorExtension = EditBuilder.NO_EXTENSION;
   private boolean hasQuota;
+  private int inheritedPolicy;
   private boolean isSuperuser;
   private boolean hasFileAsAncestor;
   private @Nullable RemoteError traversalError;
@@ -80,6 +81,7 @@ public final class PathLookup {
       other.ancestorAttributes = ancestorAttributes;
       other.ancestorExtension = ancestorExtension;
       other.hasQuota = hasQuota;
+      other.inheritedPolicy = inheritedPolicy;
       other.isSuperuser = isSuperuser;
       other.traversalError = traversalError;
       other.preparedVersion = preparedVersion;
@@ -154,6 +156,7 @@ public final class PathLookup {
     isSuperuser = context.isSuperuser(caller);
     traversalError = null;
     hasQuota = false;
+    inheritedPolicy = InodeExtension.NO_POLICY;
     hasFileAsAncestor = false;
     preparedVersion = 0;
     validLastName = null;
@@ -277,6 +280,7 @@ public final class PathLookup {
     ancestorAttributes = attributes;
     ancestorExtension = directory.getExtension();
     hasQuota |= InodeExtension.hasFlag(ancestorExtension, InodeExtension.HAS_QUOTA);
+    inheritedPolicy = InodeExtension.resolvePolicy(ancestorExtension, inheritedPolicy);
     if (traversalError == null && !hasAccess(attributes, ancestorExtension, Permissions.EXECUTE)) {
       traversalError = createAncestorError(Permissions.EXECUTE);
     }
@@ -477,6 +481,11 @@ public final class PathLookup {
   /** Returns whether the ancestor or a directory above it has a quota. */
   boolean hasQuota() {
     return hasQuota;
+  }
+
+  /** Returns the nearest erasure coding policy at or above the ancestor. */
+  public int getInheritedPolicy() {
+    return inheritedPolicy;
   }
 
   public int getAncestor() {

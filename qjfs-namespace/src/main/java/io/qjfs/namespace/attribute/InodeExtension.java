@@ -10,6 +10,7 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.qjfs.protocol.wire.ProtoReader;
 import io.qjfs.protocol.wire.ProtoWriter;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -23,17 +24,26 @@ import org.apache.hadoop.thirdparty.protobuf.InvalidProtocolBufferException;
  * <p>An inode without any has the empty string. Otherwise the format is: version (1 byte), flags (1
  * byte), then protobuf fields 1 (name limit), 2 (space limit), 3 (ACL entry: one byte with scope,
  * type and access, then the name) and 4 (XAttrProto). The flags and the field order let path
- * resolution decode only what it needs.
+ * resolution decode only what it needs. With {@link #HAS_POLICY}, two bytes of policy precede the
+ * fields.
+ *
+ * @param policy the code of a directory's erasure coding policy, or {@link #NO_POLICY}
  */
-public record InodeExtension(Quota quota, List<AclEntry> aclEntries, List<XAttrProto> xattrs) {
-  public static final InodeExtension EMPTY = new InodeExtension(Quota.NONE, List.of(), List.of());
+public record InodeExtension(
+    Quota quota, List<AclEntry> aclEntries, List<XAttrProto> xattrs, int policy) {
+  public static final int NO_POLICY = 0;
+
+  public static final InodeExtension EMPTY =
+      new InodeExtension(Quota.NONE, List.of(), List.of(), NO_POLICY);
 
   public static final int HAS_QUOTA = 1;
   public static final int HAS_ACCESS_ACL = 2;
   public static final int HAS_DEFAULT_ACL = 4;
+  private static final int HAS_POLICY = 8;
 
   private static final int VERSION = 1;
   private static final int HEADER_SIZE = 2;
+
   private static final int NAME_LIMIT_FIELD = 1;
   private static final int SPACE_LIMIT_FIELD = 2;
   private static final int ACL_ENTRY_FIELD = 3;
@@ -52,6 +62,13 @@ public record InodeExtension(Quota quota, List<AclEntry> aclEntries, List<XAttrP
   /** Returns whether the encoded extension has any of {@code flags}. */
   public static boolean hasFlag(byte[] encoded, int flags) {
     return encoded.length > 0 && (encoded[1] & flags) != 0;
+  }
+
+  /** Returns the policy in the encoded extension of a directory, else {@code inheritedPolicy}. */
+  public static int resolvePolicy(byte[] encoded, int inheritedPolicy) {
+    return hasFlag(encoded, HAS_POLICY)
+        ? ByteBuffer.wrap(encoded).getChar(HEADER_SIZE)
+        : inheritedPolicy;
   }
 
   public static Quota decodeQuota(byte[] encoded) {
@@ -89,7 +106,7 @@ public record InodeExtension(Quota quota, List<AclEntry> aclEntries, List<XAttrP
     List<AclEntry> aclEntries = new ArrayList<>();
     List<XAttrProto> xattrs = new ArrayList<>();
     ProtoReader reader = new ProtoReader(encoded);
-    reader.skipBytes(HEADER_SIZE);
+    reader.skipBytes(HEADER_SIZE + (hasFlag(encoded, HAS_POLICY) ? Character.BYTES : 0));
     while (reader.hasRemaining()) {
       int field = reader.readTag() >>> 3;
       if (field > lastField) {
@@ -103,7 +120,8 @@ public record InodeExtension(Quota quota, List<AclEntry> aclEntries, List<XAttrP
         default -> throw new IllegalStateException("Unknown inode extension field=" + field);
       }
     }
-    return new InodeExtension(new Quota(nameLimit, spaceLimit), aclEntries, xattrs);
+    return new InodeExtension(
+        new Quota(nameLimit, spaceLimit), aclEntries, xattrs, resolvePolicy(encoded, NO_POLICY));
   }
 
   private static AclEntry decodeAclEntry(byte[] bytes) {
@@ -126,6 +144,10 @@ public record InodeExtension(Quota quota, List<AclEntry> aclEntries, List<XAttrP
     }
     ByteBuf output = Unpooled.buffer().writeByte(VERSION).writeByte(0);
     int flags = 0;
+    if (policy != NO_POLICY) {
+      flags |= HAS_POLICY;
+      output.writeChar(policy);
+    }
     if (!quota.equals(Quota.NONE)) {
       flags |= HAS_QUOTA;
       ProtoWriter.writeZigZagField(output, NAME_LIMIT_FIELD, quota.nameLimit());
@@ -146,14 +168,18 @@ public record InodeExtension(Quota quota, List<AclEntry> aclEntries, List<XAttrP
   }
 
   public InodeExtension withQuota(Quota newQuota) {
-    return new InodeExtension(newQuota, aclEntries, xattrs);
+    return new InodeExtension(newQuota, aclEntries, xattrs, policy);
   }
 
   public InodeExtension withAclEntries(List<AclEntry> newEntries) {
-    return new InodeExtension(quota, newEntries, xattrs);
+    return new InodeExtension(quota, newEntries, xattrs, policy);
   }
 
   public InodeExtension withXattrs(List<XAttrProto> newXattrs) {
-    return new InodeExtension(quota, aclEntries, newXattrs);
+    return new InodeExtension(quota, aclEntries, newXattrs, policy);
+  }
+
+  public InodeExtension withPolicy(int newPolicy) {
+    return new InodeExtension(quota, aclEntries, xattrs, newPolicy);
   }
 }

@@ -4,7 +4,10 @@ import static io.qjfs.protocol.wire.ProtoMessages.parseMessage;
 
 import io.netty.buffer.ByteBuf;
 import io.qjfs.blocks.BlockService;
+import io.qjfs.blocks.node.StoredAddresses;
 import io.qjfs.blocks.policy.PlacementHints;
+import io.qjfs.blocks.wire.InternalIds;
+import io.qjfs.common.StripeLayout;
 import io.qjfs.namespace.access.Quotas;
 import io.qjfs.namespace.call.CallContext;
 import io.qjfs.namespace.request.Limits;
@@ -31,7 +34,7 @@ import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.AddBlo
 
 /**
  * {@code addBlock}. After its format byte, the outcome has the varints block ID, generation stamp
- * and offset, then eight bytes for the key of each target.
+ * and offset, then eight bytes for the key of each target. A block group has its negative ID.
  */
 final class AddBlockChange extends BlockCommitChange {
   private static final long[] NO_NODES = {};
@@ -69,7 +72,7 @@ final class AddBlockChange extends BlockCommitChange {
       targetKeys = chooseTargets(leasedFile.checkLease(file));
       areAddressesCommitted = NodeAddresses.areCommitted(blocks, context.getView(), targetKeys);
       areProcessesCommitted = ProcessRecords.areStored(blocks, context.getView(), targetKeys);
-      hasAllTargets = targetKeys.length >= file.getAttributes().getReplication();
+      hasAllTargets = targetKeys.length >= file.getAttributes().getTargetCount();
     } catch (RemoteError _) {
       hasAllTargets = false;
     }
@@ -80,6 +83,15 @@ final class AddBlockChange extends BlockCommitChange {
 
   private long[] chooseTargets(Inode file) throws RemoteError {
     InodeAttributes attributes = file.getAttributes();
+    StripeLayout layout = attributes.getStripeLayout();
+    if (layout != null) {
+      return blocks.chooseGroupTargets(
+          layout,
+          attributes.getBlockSize(),
+          leasedFile.getCaller().clientAddress(),
+          excludedKeys,
+          hints);
+    }
     return blocks.chooseTargets(
         attributes.getReplication(),
         attributes.getBlockSize(),
@@ -112,19 +124,26 @@ final class AddBlockChange extends BlockCommitChange {
     }
     checkNextIds(blocks, context.getView());
     long offset = file.getLength();
+    long spaceDelta = attributes.computeBlockSpace(0, false);
     if (finishedBlock != null && file.getConstruction() != null) {
+      checkGroupIsFull(attributes, finishedBlock);
       LeasedFile.commitLastBlock(file, finishedBlock, edit);
       offset += finishedBlock.length() - file.getBlockLength(lastIndex);
+      spaceDelta +=
+          attributes.computeBlockSpace(finishedBlock.length(), true)
+              - attributes.computeBlockSpace(file.getBlockLength(lastIndex), false);
     }
-    long spaceConsumed = (offset + attributes.getBlockSize()) * attributes.getReplication();
+
     try {
-      Quotas.checkFileGrowth(
-          context, file, leasedFile::formatPath, spaceConsumed - file.getSpaceConsumed());
+      Quotas.checkFileGrowth(context, file, leasedFile::formatPath, spaceDelta);
     } catch (RemoteError error) {
       // As in HDFS, the previous block is committed although no new one is allocated.
       return Outcomes.encodeError(error);
     }
     long blockId = blocks.allocateBlockId(context.getView().getLastBlockId());
+    if (attributes.isStriped()) {
+      Limits.checkRange("groupId", blockId, 1, InternalIds.MAX_GROUP_ID);
+    }
     long generationStamp = NamespaceView.INITIAL_GENERATION_STAMP;
     edit.appendBlock(
         file.getId(), blockId, generationStamp, 0, BlockConstruction.ofTargets(targetKeys));
@@ -134,7 +153,17 @@ final class AddBlockChange extends BlockCommitChange {
     if (!areProcessesCommitted) {
       ProcessRecords.storeProcesses(blocks, context.getView(), targetKeys, edit);
     }
-    return encodeOutcome(blockId, generationStamp, offset, targetKeys);
+    return encodeOutcome(attributes, blockId, generationStamp, offset, targetKeys);
+  }
+
+  /** A client without erasure coding ends a group after one block, and nobody could read it. */
+  private void checkGroupIsFull(InodeAttributes attributes, ClientBlock block) throws RemoteError {
+    if (attributes.isStriped() && block.length() != attributes.getBlockCapacity()) {
+      throw new RemoteError(
+          ErrorType.IO,
+          "The previous block group of %s is not full, so the client may not support erasure coding: length=%d, expectedLength=%d"
+              .formatted(leasedFile, block.length(), attributes.getBlockCapacity()));
+    }
   }
 
   static void checkNextIds(BlockService blocks, NamespaceView view) throws RemoteError {
@@ -149,7 +178,7 @@ final class AddBlockChange extends BlockCommitChange {
   private boolean isAppendAtBlockBoundary(Inode file) {
     return finishedBlock == null
         && file.getConstruction() == null
-        && file.getBlockLength(file.getBlockCount() - 1) >= file.getAttributes().getBlockSize();
+        && file.getBlockLength(file.getBlockCount() - 1) >= file.getAttributes().getBlockCapacity();
   }
 
   /** Recognizes a resend with a new call ID, which the retry table cannot. */
@@ -163,6 +192,7 @@ final class AddBlockChange extends BlockCommitChange {
           ErrorType.IO, "previous=" + finishedBlock + " is not the last block of " + leasedFile);
     }
     return encodeOutcome(
+        file.getAttributes(),
         file.getBlockId(lastIndex),
         file.getBlockGenerationStamp(lastIndex),
         file.getLength(),
@@ -170,7 +200,13 @@ final class AddBlockChange extends BlockCommitChange {
   }
 
   private static byte[] encodeOutcome(
-      long blockId, long generationStamp, long offset, long[] nodeKeys) {
+      InodeAttributes attributes,
+      long storedId,
+      long generationStamp,
+      long offset,
+      long[] nodeKeys) {
+
+    long blockId = ClientBlock.getWireId(attributes, storedId);
     int headerSize =
         1
             + ProtoWriter.getVarintSize(blockId)
@@ -195,10 +231,23 @@ final class AddBlockChange extends BlockCommitChange {
     long blockId = reader.readVarint();
     long generationStamp = reader.readVarint();
     long offset = reader.readVarint();
+
     ByteBuffer keys = ByteBuffer.wrap(outcome).position(reader.getPosition());
     long[] nodeKeys = new long[keys.remaining() / Long.BYTES];
     for (int index = 0; index < nodeKeys.length; index++) {
       nodeKeys[index] = keys.getLong();
+    }
+    StoredAddresses addresses = nodeKey -> NodeAddresses.readAddress(namespace, nodeKey);
+    if (InternalIds.isInternalId(blockId)) {
+      return blocks.writeLocatedGroup(
+          reply,
+          AddBlockResponseProto.BLOCK_FIELD_NUMBER,
+          InternalIds.getRowId(blockId),
+          generationStamp,
+          0,
+          offset,
+          nodeKeys,
+          addresses);
     }
     return blocks.writeLocatedBlock(
         reply,
@@ -208,6 +257,6 @@ final class AddBlockChange extends BlockCommitChange {
         0,
         offset,
         nodeKeys,
-        nodeKey -> NodeAddresses.readAddress(namespace, nodeKey));
+        addresses);
   }
 }

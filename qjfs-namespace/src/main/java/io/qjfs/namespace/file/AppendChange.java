@@ -107,6 +107,7 @@ final class AppendChange extends PathChange {
   /** Only then does the outcome depend on block reports, which a new active may still lack. */
   private boolean reopensLastBlock(Inode file) {
     return !startsNewBlock
+        && !file.getAttributes().isStriped()
         && file.getBlockCount() > 0
         && file.getBlockLength(file.getBlockCount() - 1) < file.getAttributes().getBlockSize();
   }
@@ -120,6 +121,11 @@ final class AppendChange extends PathChange {
       throw new RemoteError(ErrorType.FILE_ALREADY_EXISTS, "Cannot append to directory " + path);
     }
     lookup.checkAccess(file, Permissions.WRITE);
+    if (file.getAttributes().isStriped() && !startsNewBlock) {
+      throw new RemoteError(
+          ErrorType.UNSUPPORTED_OPERATION,
+          "An append to an erasure-coded file needs the flag NEW_BLOCK: path=" + path);
+    }
     if (file.isOpen()
         && !leaseRecovery.recoverExpiredLease(context, path, file, holder, timeMillis, edit)) {
       return LeaseRecovery.encodeRecoveryStarted(path);
@@ -144,6 +150,7 @@ final class AppendChange extends PathChange {
             response,
             AppendResponseProto.STAT_FIELD_NUMBER,
             file,
+            lookup.getInheritedPolicy(),
             false,
             false);
     leaseRecovery.renewLease(holder);
@@ -184,7 +191,7 @@ final class AppendChange extends PathChange {
     long[] nodeKeys =
         reopensLastBlock(file) ? selectPipeline(context, blockId, generationStamp) : new long[0];
     long freeBytes = file.getAttributes().getBlockSize() - length;
-    Quotas.checkGrowth(context, lookup, 0, freeBytes * file.getAttributes().getReplication());
+    Quotas.checkGrowth(context, lookup, 0, freeBytes * file.getAttributes().getTargetCount());
     if (reopensLastBlock(file)) {
       edit.updateLastBlock(
           file.getId(), generationStamp, length, BlockConstruction.ofTargets(nodeKeys));
@@ -196,7 +203,7 @@ final class AppendChange extends PathChange {
     blocks.writeLocatedBlock(
         response,
         AppendResponseProto.BLOCK_FIELD_NUMBER,
-        blockId,
+        ClientBlock.getWireId(file.getAttributes(), blockId),
         generationStamp,
         length,
         file.getLength() - length,

@@ -52,7 +52,9 @@ final class CompleteChange extends BlockCommitChange {
       return;
     }
     ClientBlock block = resolveLastBlock(file);
-    boolean needsReport = finishedBlock == null || waitsForReport;
+    // Only the reports show that the client has striped a block group.
+    boolean needsReport =
+        finishedBlock == null || waitsForReport || file.getAttributes().isStriped();
     closableBlock = !needsReport || isReported(block) ? block : null;
     if (closableBlock == null && (finishedBlock != null || block.length() > 0)) {
       waitForReport(context, block);
@@ -73,13 +75,12 @@ final class CompleteChange extends BlockCommitChange {
 
   private void waitForReport(CallContext context, ClientBlock block) throws NotReadyException {
     if (replicaWaits.mayWaitForReplica(context, block.blockId())) {
-      throw new NotReadyException(
-          callback -> {
-            blocks.notifyOnReport(block.blockId(), callback);
-            if (isReported(block)) {
-              callback.run();
-            }
-          });
+      throw new NotReadyException(callback -> {
+        blocks.notifyOnReport(block.blockId(), callback);
+        if (isReported(block)) {
+          callback.run();
+        }
+      });
     }
   }
 

@@ -21,6 +21,7 @@ import io.qjfs.store.history.SnapshotCoverage;
 import io.qjfs.store.inode.Inode;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.ConcatRequestProto;
 import org.apache.hadoop.thirdparty.protobuf.ByteString;
 
@@ -91,7 +92,8 @@ final class ConcatChange extends PathChange {
       blockCount += file.getBlockCount();
       Limits.checkRange("blockCount", blockCount, 0, Limits.MAX_BLOCKS_PER_FILE);
       spaceDelta +=
-          file.getLength() * target.getAttributes().getReplication() - file.getSpaceConsumed();
+          file.getLength()
+              * (target.getAttributes().getReplication() - file.getAttributes().getReplication());
     }
     if (files.stream().mapToLong(Inode::getId).distinct().count() < files.size()) {
       throw createError(lookup, "has the same source twice");
@@ -127,6 +129,10 @@ final class ConcatChange extends PathChange {
     }
     if (file.getAttributes().getBlockSize() > target.getAttributes().getBlockSize()) {
       throw createError(source, "has a larger block size than the target");
+    }
+    if (!Objects.equals(
+        file.getAttributes().getStripeLayout(), target.getAttributes().getStripeLayout())) {
+      throw createError(source, "has another erasure coding policy than the target");
     }
     // HDFS omits the sticky bit here, which lets concat delete another user's file.
     source.checkRemoval(file);

@@ -4,6 +4,7 @@ import static io.qjfs.protocol.wire.ProtoWriter.beginMessage;
 import static io.qjfs.protocol.wire.ProtoWriter.endMessage;
 
 import io.netty.buffer.ByteBuf;
+import io.qjfs.common.StripeLayout;
 import io.qjfs.namespace.access.PathChange;
 import io.qjfs.namespace.access.Quotas;
 import io.qjfs.namespace.attribute.Permissions;
@@ -11,6 +12,7 @@ import io.qjfs.namespace.call.CallContext;
 import io.qjfs.namespace.directory.InodeCreator;
 import io.qjfs.namespace.directory.InodeCreator.Inheritance;
 import io.qjfs.namespace.directory.InodeCreator.RequestedMode;
+import io.qjfs.namespace.erasure.Policies;
 import io.qjfs.namespace.lease.LeaseHolder;
 import io.qjfs.namespace.lease.LeaseRecovery;
 import io.qjfs.namespace.metadata.FeatureQueries;
@@ -26,16 +28,19 @@ import io.qjfs.protocol.wire.ProtoWriter;
 import io.qjfs.protocol.wire.RemoteError;
 import io.qjfs.store.edit.EditBuilder;
 import io.qjfs.store.inode.Inode;
+import io.qjfs.store.inode.NamespaceView;
 import io.qjfs.store.tree.NamespacePrefetcher;
+import io.qjfs.store.version.NamespaceReader;
 import org.apache.hadoop.hdfs.protocol.proto.AclProtos.FsPermissionProto;
 import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.CreateFlagProto;
 import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.CreateRequestProto;
 import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.CreateResponseProto;
+import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.HdfsFileStatusProto;
 import org.jspecify.annotations.Nullable;
 
 /**
- * {@code create}. After its format byte, the outcome has the varints inode ID, time, permission
- * (with the ACL bit), replication and block size, then the owner and group with length prefixes.
+ * {@code create}. After its format byte, the outcome has the varints inode ID, time, permission (as
+ * in a status), stored replication and block size, then the owner and group with length prefixes.
  */
 final class CreateChange extends PathChange {
   private final NamespaceOptions options;
@@ -46,6 +51,7 @@ final class CreateChange extends PathChange {
   private final long flags;
   private final boolean createsParents;
   private final int replication;
+  private final String policyName;
   private final long blockSize;
   private @Nullable FileTemplate template;
 
@@ -76,8 +82,15 @@ final class CreateChange extends PathChange {
     createsParents = request.getBoolean(CreateRequestProto.CREATEPARENT_FIELD_NUMBER);
     replication = (int) request.getLong(CreateRequestProto.REPLICATION_FIELD_NUMBER) & 0xFFFF;
     blockSize = request.getLong(CreateRequestProto.BLOCKSIZE_FIELD_NUMBER);
-    FeatureQueries.checkPolicies(
-        request.getString(CreateRequestProto.ECPOLICYNAME_FIELD_NUMBER),
+    policyName =
+        Policies.checkName(request.getString(CreateRequestProto.ECPOLICYNAME_FIELD_NUMBER));
+    if (hasFlag(CreateFlagProto.SHOULD_REPLICATE_VALUE) && !policyName.isEmpty()) {
+      lookup.getPath().checkSyntax();
+      throw new RemoteError(
+          ErrorType.HADOOP_ILLEGAL_ARGUMENT,
+          "SHOULD_REPLICATE excludes ecPolicyName=" + policyName);
+    }
+    FeatureQueries.checkStoragePolicy(
         request.getString(CreateRequestProto.STORAGEPOLICY_FIELD_NUMBER));
   }
 
@@ -90,8 +103,8 @@ final class CreateChange extends PathChange {
   public void prepare(CallContext context) {
     lookup.prepareParent(context);
     template = null;
-    if (lookup.getDepth() > 0 && replication <= Limits.MAX_REPLICATION) {
-      getTemplate(InodeCreator.computeInheritance(lookup, mode, false));
+    if (lookup.getDepth() > 0 && policyName.isEmpty() && !StripeLayout.isStriped(replication)) {
+      getTemplate(InodeCreator.computeInheritance(lookup, mode, false), findInheritedLayout());
     }
   }
 
@@ -111,7 +124,13 @@ final class CreateChange extends PathChange {
     Inode existing = lookup.findDestination(context, context.inode);
     checkDestination(existing);
     Limits.checkBlockSize(blockSize, options);
-    Limits.checkReplication(replication);
+    StripeLayout layout = resolveLayout(context, existing);
+    if (layout == null) {
+      Limits.checkReplication(replication);
+    } else {
+      Limits.checkRange(
+          "blockSize", blockSize, layout.cellSize(), Limits.MAX_BLOCK_SIZE / layout.dataUnits());
+    }
     if (existing != null && !hasFlag(CreateFlagProto.OVERWRITE_VALUE)) {
       RemoteError error = createExistsError("file");
       if (!existing.isOpen()) {
@@ -128,7 +147,25 @@ final class CreateChange extends PathChange {
       Quotas.checkOverwrite(context, lookup, existing, edit.getSnapshots());
       edit.remove(existing, timeMillis);
     }
-    return addFile(context, timeMillis, edit);
+    return addFile(context, layout, timeMillis, edit);
+  }
+
+  /** As in HDFS, a request that cannot replace {@code existing} is checked against its layout. */
+  private @Nullable StripeLayout resolveLayout(CallContext context, @Nullable Inode existing)
+      throws RemoteError {
+    if (!policyName.isEmpty()) {
+      return Policies.findLayout(Policies.getEnabledPolicy(context.getView(), policyName));
+    }
+    return existing == null
+            || hasFlag(CreateFlagProto.OVERWRITE_VALUE | CreateFlagProto.SHOULD_REPLICATE_VALUE)
+        ? findInheritedLayout()
+        : existing.getAttributes().getStripeLayout();
+  }
+
+  private @Nullable StripeLayout findInheritedLayout() {
+    return hasFlag(CreateFlagProto.SHOULD_REPLICATE_VALUE)
+        ? null
+        : Policies.findLayout(lookup.getInheritedPolicy());
   }
 
   private void checkDestination(@Nullable Inode existing) throws RemoteError {
@@ -148,7 +185,8 @@ final class CreateChange extends PathChange {
     }
   }
 
-  private byte[] addFile(CallContext context, long timeMillis, EditBuilder edit) {
+  private byte[] addFile(
+      CallContext context, @Nullable StripeLayout layout, long timeMillis, EditBuilder edit) {
     int parentMode =
         InodeCreator.getImplicitParentMode(lookup.getAncestorAttributes().getPermission());
     int parent =
@@ -157,7 +195,7 @@ final class CreateChange extends PathChange {
     int depth = lookup.getDepth();
     long inodeId = InodeCreator.getNewInodeId(context, lookup, depth);
     Inheritance inheritance = InodeCreator.computeInheritance(lookup, mode, false);
-    FileTemplate fileTemplate = getTemplate(inheritance);
+    FileTemplate fileTemplate = getTemplate(inheritance, layout);
     edit.addFile(
         parent,
         lookup.getLastName(),
@@ -172,14 +210,15 @@ final class CreateChange extends PathChange {
   }
 
   /** Reuses the template from {@link #prepare}, unless the parent changed since. */
-  private FileTemplate getTemplate(Inheritance inheritance) {
+  private FileTemplate getTemplate(Inheritance inheritance, @Nullable StripeLayout layout) {
     if (template == null || !lookup.hasValidLastName()) {
       var key =
           new FileTemplate.Key(
               lookup.getCaller().user(),
               lookup.getAncestorAttributes().getGroup(),
-              StatusWriter.getWirePermission(inheritance.mode(), inheritance.extension()),
-              replication,
+              StatusWriter.getWirePermission(
+                  inheritance.mode(), inheritance.extension(), layout != null),
+              layout == null ? replication : layout.getCode(),
               blockSize);
       if (template == null || !template.key().equals(key)) {
         template = FileTemplate.getTemplate(key);
@@ -211,20 +250,31 @@ final class CreateChange extends PathChange {
     return outcome;
   }
 
-  static boolean writeReply(byte[] outcome, ByteBuf reply) throws RemoteError {
+  static boolean writeReply(byte[] outcome, NamespaceReader namespace, ByteBuf reply)
+      throws RemoteError {
     ProtoReader reader = Outcomes.openOutcome(outcome, Outcomes.CREATE_FORMAT);
     long inodeId = reader.readVarint();
     long timeMillis = reader.readVarint();
     int permission = reader.readInt();
     int replication = reader.readInt();
+    StripeLayout layout = Policies.findLayout(replication);
     long blockSize = reader.readVarint();
     byte[] owner = reader.readBytes();
     byte[] group = reader.readBytes();
     int start = beginMessage(reply, CreateResponseProto.FS_FIELD_NUMBER);
     StatusWriter.writeEntry(reply, false, Outcomes.EMPTY, 0, 0);
     StatusWriter.writeOwnership(reply, permission, owner, group);
-    StatusWriter.writeTimesAndLayout(reply, timeMillis, timeMillis, replication, blockSize);
-    StatusWriter.writeIdentity(reply, inodeId, 0, permission);
+    StatusWriter.writeTimesAndLayout(
+        reply, timeMillis, timeMillis, layout == null ? replication : 1, blockSize);
+    StatusWriter.writeIdentity(reply, inodeId, 0, permission, /* isSnapshottable= */ false);
+    if (layout != null) {
+      NamespaceView view = namespace.begin();
+      try {
+        Policies.writePolicy(view, reply, HdfsFileStatusProto.ECPOLICY_FIELD_NUMBER, layout);
+      } finally {
+        namespace.end();
+      }
+    }
     endMessage(reply, start);
     return true;
   }

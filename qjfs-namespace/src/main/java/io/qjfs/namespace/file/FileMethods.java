@@ -25,7 +25,7 @@ public record FileMethods(
         new ChangeMethod(
             (caller, bytes) ->
                 new CreateChange(options, inodeCreator, leaseRecovery, caller, bytes),
-            (outcome, _, reply) -> CreateChange.writeReply(outcome, reply)));
+            CreateChange::writeReply));
     methods.register(
         Protocols.CLIENT,
         "addBlock",

@@ -66,6 +66,7 @@ final class FsyncChange extends LeasedFileChange {
   private boolean mayConcernPreviousBlock(Inode file) {
     int index = file.getBlockCount() - 1;
     return index > 0
+        && !file.getAttributes().isStriped()
         && file.getBlockId(index) != timedOutBlockId
         && length == file.getAttributes().getBlockSize()
         && length == file.getBlockLength(index - 1)

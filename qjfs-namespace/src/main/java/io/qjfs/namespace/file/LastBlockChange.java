@@ -18,9 +18,11 @@ import org.apache.hadoop.thirdparty.protobuf.ByteString;
 abstract class LastBlockChange extends GuardedChange {
   private final BlockService blocks;
   final ClientBlock block;
+  private final long wireId;
 
   LastBlockChange(BlockService blocks, ExtendedBlockProto block) {
     this.blocks = blocks;
+    wireId = block.getBlockId();
     this.block = ClientBlock.fromMessage(block);
   }
 
@@ -30,7 +32,8 @@ abstract class LastBlockChange extends GuardedChange {
     block.checkPool(blocks);
     Inode file = context.inode;
     if (!context.getView().readFileOfIncompleteBlock(block.blockId(), file)
-        || file.getParent() == NamespaceView.NO_DIRECTORY) {
+        || file.getParent() == NamespaceView.NO_DIRECTORY
+        || wireId != ClientBlock.getWireId(file.getAttributes(), block.blockId())) {
       throw new RemoteError(ErrorType.IO, block + " is not the incomplete block of an open file");
     }
     return planBlockEdit(context, file, timeMillis, edit);

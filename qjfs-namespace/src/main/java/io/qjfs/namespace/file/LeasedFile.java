@@ -143,6 +143,10 @@ final class LeasedFile {
   private static void updateLengths(
       Inode file, long syncedLength, long statedLength, EditBuilder edit) throws RemoteError {
     checkLastBlockLength(statedLength);
+    if (file.getAttributes().isStriped()) {
+      // No client syncs a block group, and its recovery may drop the last stripe.
+      return;
+    }
     BlockConstruction current = requireNonNull(file.getConstruction());
     edit.updateLastBlock(
         file.getId(),

@@ -62,6 +62,9 @@ final class TruncateChange extends PathChange {
   @Override
   public void prepare(CallContext context) throws NotReadyException {
     Inode file = lookup.prepare(context);
+    if (file != null && file.getAttributes().isStriped()) {
+      return;
+    }
     context.waitUntil(file == null || file.getBlockCount() == 0 || blocks.hasInitialReports());
     if (file != null
         && file.getBlockCount() > 0
@@ -82,6 +85,11 @@ final class TruncateChange extends PathChange {
       throws RemoteError {
     PathName path = lookup.getPath();
     Inode file = lookup.requireFile(lookup.getInode(context, Permissions.WRITE));
+    if (file.getAttributes().isStriped()) {
+      throw new RemoteError(
+          ErrorType.UNSUPPORTED_OPERATION,
+          "An erasure-coded file cannot be truncated: path=" + path);
+    }
     BlockConstruction construction = file.getConstruction();
     if (construction != null && construction.getTruncatedBytes() > 0) {
       if (newLength == file.getLength()) {

@@ -9,6 +9,8 @@ import io.netty.buffer.Unpooled;
 import io.qjfs.blocks.BlockService;
 import io.qjfs.blocks.node.NodeKeys;
 import io.qjfs.blocks.node.StoredAddresses;
+import io.qjfs.blocks.wire.InternalIds;
+import io.qjfs.common.StripeLayout;
 import io.qjfs.namespace.call.CallContext;
 import io.qjfs.namespace.call.Change;
 import io.qjfs.namespace.call.MethodTable;
@@ -107,7 +109,9 @@ public final class WritePipelineMethods {
       public byte[] planEdit(CallContext context, long timeMillis, EditBuilder edit)
           throws RemoteError {
         Inode file = leasedFile.getFile(context);
+        // As in HDFS, a block group is never abandoned.
         if (file.getConstruction() != null
+            && !file.getAttributes().isStriped()
             && file.getBlockId(file.getBlockCount() - 1) == request.getB().getBlockId()) {
           long length = file.getBlockLength(file.getBlockCount() - 1);
           boolean hasBytes =
@@ -148,6 +152,10 @@ public final class WritePipelineMethods {
       throw new RemoteError(
           ErrorType.IO, block + " is not the incomplete block of the leased file");
     }
+    if (file.getAttributes().isStriped()) {
+      throw new RemoteError(
+          ErrorType.IO, block + " is a block group, whose nodes cannot be replaced");
+    }
     List<DatanodeInfoProto> existingNodes = request.getExistingsList();
     long[] existingKeys = computeNodeKeys(existingNodes);
     long[] excludedKeys = computeNodeKeys(request.getExcludesList());
@@ -175,10 +183,9 @@ public final class WritePipelineMethods {
         block.blockId(),
         knowsAllNodes || nodeKeys.length >= existingKeys.length + request.getNumAdditionalNodes());
     Map<Long, byte[]> existingAddresses = new HashMap<>();
-    existingNodes.forEach(
-        node ->
-            existingAddresses.put(
-                NodeKeys.computeKey(node.getId().getDatanodeUuid()), node.toByteArray()));
+    existingNodes.forEach(node ->
+        existingAddresses.put(
+            NodeKeys.computeKey(node.getId().getDatanodeUuid()), node.toByteArray()));
     blocks.writeLocatedBlock(
         reply,
         GetAdditionalDatanodeResponseProto.BLOCK_FIELD_NUMBER,
@@ -207,13 +214,16 @@ public final class WritePipelineMethods {
         blocks.writeLocatedBlock(
             response,
             UpdateBlockForPipelineResponseProto.BLOCK_FIELD_NUMBER,
-            block.blockId(),
+            ClientBlock.getWireId(file.getAttributes(), block.blockId()),
             generationStamp,
             block.length(),
             -1,
             new long[0],
             StoredAddresses.NONE);
-        return ByteBufUtil.getBytes(response);
+        StripeLayout layout = file.getAttributes().getStripeLayout();
+        return layout == null
+            ? ByteBufUtil.getBytes(response)
+            : GroupPipelines.addBlockIndexes(ByteBufUtil.getBytes(response), layout);
       }
     };
   }
@@ -221,7 +231,11 @@ public final class WritePipelineMethods {
   private Change parseUpdatePipeline(Caller caller, byte[] bytes) throws RemoteError {
     var request = parseMessage(UpdatePipelineRequestProto.parser(), bytes);
     ClientBlock newBlock = ClientBlock.fromMessage(request.getNewBlock());
-    long[] targetKeys = computeTargetKeys(request.getNewNodesList());
+    boolean isGroup = InternalIds.isInternalId(request.getOldBlock().getBlockId());
+    long[] targetKeys =
+        isGroup
+            ? GroupPipelines.computeKeysByIndex(request.getNewNodesList())
+            : computeTargetKeys(request.getNewNodesList());
     Limits.checkRange("targetCount", targetKeys.length, 1, Limits.MAX_REPLICATION);
     // The change must not retain the request's repeated fields.
     var clientName = request.getClientNameBytes();
@@ -230,13 +244,18 @@ public final class WritePipelineMethods {
       public void prepare(CallContext context) throws NotReadyException {
         // After a restart, storage nodes are still registering.
         context.waitUntil(
-            blocks.hasInitialReports() || Arrays.stream(targetKeys).allMatch(blocks::isNodeLive));
+            blocks.hasInitialReports()
+                || Arrays.stream(targetKeys)
+                    .allMatch(key -> key == GroupPipelines.NO_NODE || blocks.isNodeLive(key)));
       }
 
       @Override
       byte[] planBlockEdit(CallContext context, Inode file, long timeMillis, EditBuilder edit)
           throws RemoteError {
         checkWriter(file, caller, clientName);
+        if (isGroup) {
+          GroupPipelines.checkTargets(file, targetKeys);
+        }
         Limits.checkRange(
             "generationStamp",
             newBlock.generationStamp(),
@@ -244,7 +263,8 @@ public final class WritePipelineMethods {
             context.getView().getLastGenerationStamp());
         LeasedFile.checkLastBlockLength(newBlock.length());
         for (int index = 0; index < targetKeys.length; index++) {
-          if (!NodeAddresses.isKnownNode(blocks, context.getView(), file, targetKeys[index])) {
+          if (targetKeys[index] != GroupPipelines.NO_NODE
+              && !NodeAddresses.isKnownNode(blocks, context.getView(), file, targetKeys[index])) {
             throw new RemoteError(
                 ErrorType.IO, "The storage node newNodes[" + index + "] has not registered");
           }
@@ -252,7 +272,8 @@ public final class WritePipelineMethods {
         edit.updateLastBlock(
             file.getId(),
             newBlock.generationStamp(),
-            Math.max(newBlock.length(), file.getBlockLength(file.getBlockCount() - 1)),
+            Math.max(
+                isGroup ? 0 : newBlock.length(), file.getBlockLength(file.getBlockCount() - 1)),
             BlockConstruction.ofTargets(targetKeys));
         return Outcomes.EMPTY;
       }

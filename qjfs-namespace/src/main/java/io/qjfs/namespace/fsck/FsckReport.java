@@ -1,8 +1,10 @@
 package io.qjfs.namespace.fsck;
 
 import io.qjfs.blocks.health.BlockHealth;
+import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.DatanodeInfoProto;
 import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.DatanodeInfoProto.AdminState;
 
@@ -43,8 +45,24 @@ final class FsckReport {
     listsFiles = options.contains(FsckOption.FILES) && !listsLostBlocks;
   }
 
-  static boolean isLost(BlockHealth health) {
-    return health.isComplete() && health.holders().isEmpty();
+  static boolean isLost(FsckEntry file, int index, BlockHealth health) {
+    return health.isComplete()
+        && countUsefulReplicas(health, AdminState.values())
+            < file.getRequiredCount(file.blocks().get(index));
+  }
+
+  /** Counts the holders in one of {@code states}, and of a group each internal block once. */
+  private static int countUsefulReplicas(BlockHealth health, AdminState... states) {
+    if (health.indices().isEmpty()) {
+      return health.countHolders(states);
+    }
+    return (int)
+        IntStream.range(0, health.holders().size())
+            .filter(position ->
+                List.of(states).contains(health.holders().get(position).getAdminState()))
+            .map(health.indices()::get)
+            .distinct()
+            .count();
   }
 
   /** Escapes control characters, so that a name cannot forge a line. */
@@ -134,11 +152,11 @@ final class FsckReport {
     fileLostBytes = 0;
     if (hasHeading(entry)) {
       text.append(
-          "%s %d bytes, replicated: replication=%d, %d block(s)%s: "
+          "%s %d bytes, %s, %d block(s)%s: "
               .formatted(
                   formatPath(entry),
                   entry.length(),
-                  entry.replication(),
+                  entry.describeRedundancy(),
                   entry.blocks().size(),
                   entry.isOpen() ? ", OPENFORWRITE" : ""));
     }
@@ -151,20 +169,21 @@ final class FsckReport {
 
   void addBlock(FsckEntry file, int index, String poolId, BlockHealth health) {
     FsckEntry.Block block = file.blocks().get(index);
-    int liveCount = health.countHolders(AdminState.NORMAL);
+    int liveCount = countUsefulReplicas(health, AdminState.NORMAL);
+    boolean isLost = isLost(file, index, health);
     blockCount++;
-    if (isLost(health)) {
+    if (isLost) {
       addLostBlock(file, block, poolId, health);
     } else if (health.isComplete() && !listsLostBlocks) {
       checkReplication(file, block, poolId, health);
     }
     if (listsHealthyBlocks()) {
       blockLines
-          .append(index + ". " + formatBlock(poolId, block) + " len=" + block.length() + " ")
-          .append(isLost(health) ? "MISSING!" : "Live_repl=" + liveCount);
-      if (!isLost(health)
+          .append(index + ". " + formatBlock(poolId, file, block) + " len=" + block.length() + " ")
+          .append(isLost ? "MISSING!" : "Live_repl=" + liveCount);
+      if (!isLost
           && (options.contains(FsckOption.LOCATIONS) || options.contains(FsckOption.RACKS))) {
-        blockLines.append("  ").append(health.holders().stream().map(this::formatNode).toList());
+        blockLines.append("  ").append(formatHolders(file, block, health));
       }
       blockLines.append('\n');
     }
@@ -176,13 +195,14 @@ final class FsckReport {
     fileLostBytes += block.length();
     if (listsLostBlocks) {
       text.append("blk_")
-          .append(block.id())
+          .append(file.getWireId(block, 0))
           .append('\t')
           .append(END_MARKER.matcher(formatPath(file)).replaceFirst("$1 "))
           .append('\n');
     } else if (health.invalidCount() > 0) {
       corruptCount++;
-      addProblem(file, "CORRUPT blockpool %s block blk_%d".formatted(poolId, block.id()));
+      addProblem(
+          file, "CORRUPT blockpool %s block blk_%d".formatted(poolId, file.getWireId(block, 0)));
     } else {
       missingCount++;
     }
@@ -190,21 +210,27 @@ final class FsckReport {
 
   private void checkReplication(
       FsckEntry file, FsckEntry.Block block, String poolId, BlockHealth health) {
-    int liveCount = health.countHolders(AdminState.NORMAL);
-    overReplicatedCount += liveCount > file.replication() ? 1 : 0;
-    if (liveCount + health.countHolders(AdminState.ENTERING_MAINTENANCE, AdminState.IN_MAINTENANCE)
-        < file.replication()) {
+    int liveCount = countUsefulReplicas(health, AdminState.NORMAL);
+    int expectedCount = file.getExpectedCount(block);
+    overReplicatedCount += health.countHolders(AdminState.NORMAL) > expectedCount ? 1 : 0;
+    if (countUsefulReplicas(
+            health, AdminState.NORMAL, AdminState.ENTERING_MAINTENANCE, AdminState.IN_MAINTENANCE)
+        < expectedCount) {
       underReplicatedCount++;
       addProblem(
           file,
           "Under replicated %s. Target Replicas is %d but found %d live replica(s)."
-              .formatted(formatBlock(poolId, block), file.replication(), liveCount));
+              .formatted(formatBlock(poolId, file, block), expectedCount, liveCount));
     } else if (health.needsSecondRack()) {
       misreplicatedCount++;
       addProblem(
           file,
-          "Replica placement policy is violated for %s. Its replicas share one rack."
-              .formatted(formatBlock(poolId, block)));
+          "Replica placement policy is violated for %s. %s"
+              .formatted(
+                  formatBlock(poolId, file, block),
+                  health.indices().isEmpty()
+                      ? "Its replicas share one rack."
+                      : "One rack or zone has too many of its internal blocks."));
     }
   }
 
@@ -263,8 +289,18 @@ final class FsckReport {
     return escapeText(entry.path().get());
   }
 
-  private static String formatBlock(String poolId, FsckEntry.Block block) {
-    return poolId + ":blk_" + block.id() + "_" + block.generationStamp();
+  private static String formatBlock(String poolId, FsckEntry file, FsckEntry.Block block) {
+    return poolId + ":blk_" + file.getWireId(block, 0) + "_" + block.generationStamp();
+  }
+
+  private List<String> formatHolders(FsckEntry file, FsckEntry.Block block, BlockHealth health) {
+    return IntStream.range(0, health.holders().size())
+        .mapToObj(position ->
+            (health.indices().isEmpty()
+                    ? ""
+                    : "blk_" + file.getWireId(block, health.indices().get(position)) + ":")
+                + formatNode(health.holders().get(position)))
+        .toList();
   }
 
   /** The storage ID is empty, because the index does not record a replica's disk. */

@@ -210,7 +210,8 @@ final class SubtreeCheck {
       // Null if the block has been deleted since the entry was collected.
       BlockHealth health = blocks.findBlockHealth(entry.blocks().get(nextBlockIndex).id());
       if (health != null) {
-        if (FsckReport.isLost(health) && (wasAwaitingReports || mayLackReports(blocks))) {
+        if (FsckReport.isLost(entry, nextBlockIndex, health)
+            && (wasAwaitingReports || mayLackReports(blocks))) {
           throw ReplicaWaits.createUnknownLocationsError();
         }
         report.addBlock(entry, nextBlockIndex, blocks.getBlockPoolId(), health);

@@ -138,6 +138,7 @@ public final class RollbackRepair implements BackgroundTask {
 
   private boolean needsRepair(Inode file) {
     return file.getBlockCount() > 0
+        && !file.getAttributes().isStriped()
         && file.getConstruction() == null
         && (hasLostAppend(file, file.getBlockCount() - 1)
             || (!file.isOpen()
@@ -153,10 +154,12 @@ public final class RollbackRepair implements BackgroundTask {
     return file.getBlockCount() > 0 && predatesRollback(file, file.getBlockCount() - 1);
   }
 
+  /** False for a block group, which no append or truncation rewrites. */
   private boolean predatesRollback(Inode file, int index) {
-    return blocks
-        .getGenerationStamps()
-        .predatesRollback(file.getBlockId(index), file.getBlockGenerationStamp(index));
+    return !file.getAttributes().isStriped()
+        && blocks
+            .getGenerationStamps()
+            .predatesRollback(file.getBlockId(index), file.getBlockGenerationStamp(index));
   }
 
   /** Refuses to place a block after one that may need a repair, which only a last block can get. */

@@ -122,7 +122,7 @@ public final class AttributeMethods {
           if (inode != null) {
             lookup.checkAccess(inode, Permissions.WRITE);
           }
-          if (inode == null || inode.isDirectory()) {
+          if (inode == null || inode.isDirectory() || inode.getAttributes().isStriped()) {
             return Outcomes.FALSE;
           }
           int oldReplication = inode.getAttributes().getReplication();

@@ -11,13 +11,11 @@ import io.qjfs.protocol.wire.RemoteError;
 import io.qjfs.store.inode.Inode;
 import java.util.List;
 import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.GetEnclosingRootResponseProto;
-import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.GetFsECBlockGroupStatsResponseProto;
 import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.GetStoragePoliciesResponseProto;
 import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.GetStoragePolicyRequestProto;
 import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.GetStoragePolicyResponseProto;
 import org.apache.hadoop.hdfs.protocol.proto.EncryptionZonesProtos.GetEZForPathRequestProto;
 import org.apache.hadoop.hdfs.protocol.proto.EncryptionZonesProtos.ListEncryptionZonesResponseProto;
-import org.apache.hadoop.hdfs.protocol.proto.ErasureCodingProtos.GetErasureCodingPolicyRequestProto;
 import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.BlockStoragePolicyProto;
 import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.StorageTypeProto;
 import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.StorageTypesProto;
@@ -25,7 +23,7 @@ import org.apache.hadoop.thirdparty.protobuf.MessageLite;
 
 /**
  * Queries about HDFS features that qjfs lacks. Clients call them during ordinary operations, so
- * each gets its true answer: no zone, no policy, no key, no token.
+ * each gets its true answer: no zone, no key, no token.
  */
 public final class FeatureQueries {
   /** The only storage policy: every replica on disk. */
@@ -40,12 +38,7 @@ public final class FeatureQueries {
 
   /** Methods whose response means "none" when it has no fields. */
   private static final List<String> EMPTY_RESPONSE_METHODS =
-      List.of(
-          "getDelegationToken",
-          "getDataEncryptionKey",
-          "getErasureCodingPolicies",
-          "getErasureCodingCodecs",
-          "getSlowDatanodeReport");
+      List.of("getDelegationToken", "getDataEncryptionKey", "getSlowDatanodeReport");
 
   private FeatureQueries() {}
 
@@ -63,16 +56,6 @@ public final class FeatureQueries {
         methods,
         "getEnclosingRoot",
         GetEnclosingRootResponseProto.newBuilder().setEnclosingRootPath("/").build());
-    registerConstant(
-        methods,
-        "getFsECBlockGroupStats",
-        GetFsECBlockGroupStatsResponseProto.newBuilder()
-            .setLowRedundancy(0)
-            .setCorruptBlocks(0)
-            .setMissingBlocks(0)
-            .setBlocksInFuture(0)
-            .setPendingDeletionBlocks(0)
-            .build());
     methods.registerRead(
         "getStoragePolicy",
         (context, caller, bytes, reply) -> {
@@ -82,12 +65,7 @@ public final class FeatureQueries {
               reply,
               GetStoragePolicyResponseProto.newBuilder().setStoragePolicy(HOT_POLICY).build());
         });
-    methods.registerRead(
-        "getErasureCodingPolicy",
-        (context, caller, bytes, _) -> {
-          var request = parseMessage(GetErasureCodingPolicyRequestProto.parser(), bytes);
-          new PathLookup(caller, request.getSrcBytes()).getInode(context, Permissions.READ);
-        });
+
     methods.registerRead(
         "getEZForPath",
         (context, caller, bytes, _) -> {
@@ -104,12 +82,8 @@ public final class FeatureQueries {
     methods.registerRead(name, (_, _, _, reply) -> writeMessage(reply, response));
   }
 
-  /** Rejects the policies of a new file unless each is empty or names the default. */
-  public static void checkPolicies(String erasureCodingPolicy, String storagePolicy)
-      throws RemoteError {
-    if (!erasureCodingPolicy.isEmpty() && !erasureCodingPolicy.equals("replication")) {
-      throw createUnsupportedError("erasure coding");
-    }
+  /** Rejects the storage policy of a new file unless it is empty or names the default. */
+  public static void checkStoragePolicy(String storagePolicy) throws RemoteError {
     if (!storagePolicy.isEmpty() && !storagePolicy.equalsIgnoreCase(HOT_POLICY.getName())) {
       throw createUnsupportedError("storage policies other than HOT");
     }

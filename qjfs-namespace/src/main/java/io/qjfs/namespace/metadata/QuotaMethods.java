@@ -12,6 +12,7 @@ import io.qjfs.namespace.attribute.Quota;
 import io.qjfs.namespace.call.CallContext;
 import io.qjfs.namespace.call.Change;
 import io.qjfs.namespace.call.MethodTable;
+import io.qjfs.namespace.erasure.Policies;
 import io.qjfs.namespace.request.NotReadyException;
 import io.qjfs.namespace.request.Outcomes;
 import io.qjfs.namespace.subtree.SubtreeAccessCheck;
@@ -83,9 +84,8 @@ public final class QuotaMethods {
   private void getContentSummary(CallContext context, Caller caller, byte[] bytes, ByteBuf reply)
       throws RemoteError, NotReadyException {
     var request = parseMessage(GetContentSummaryRequestProto.parser(), bytes);
-    Inode inode =
-        getReadableSubtree(
-            context, Purpose.CONTENT_SUMMARY, new PathLookup(caller, request.getPathBytes()));
+    var lookup = new PathLookup(caller, request.getPathBytes());
+    Inode inode = getReadableSubtree(context, Purpose.CONTENT_SUMMARY, lookup);
     Summary usage = Quotas.summarizeInode(context.getView(), inode);
     Summary removed = Quotas.getSnapshotUsage(context.getView(), inode).removed();
     Quota quota = getReportedQuota(inode);
@@ -101,7 +101,7 @@ public final class QuotaMethods {
             .setSpaceConsumed(usage.spaceConsumed())
             .setQuota(quota.nameLimit())
             .setSpaceQuota(quota.spaceLimit())
-            .setErasureCodingPolicy(inode.isDirectory() ? "" : "Replicated");
+            .setErasureCodingPolicy(Policies.describePolicy(inode, lookup.getInheritedPolicy()));
     writeMessage(reply, GetContentSummaryResponseProto.newBuilder().setSummary(summary).build());
   }
 

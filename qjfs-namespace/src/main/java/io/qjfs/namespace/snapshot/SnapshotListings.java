@@ -11,6 +11,7 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.qjfs.blocks.BlockService;
 import io.qjfs.namespace.access.PathLookup;
+import io.qjfs.namespace.attribute.InodeExtension;
 import io.qjfs.namespace.attribute.Permissions;
 import io.qjfs.namespace.call.CallContext;
 import io.qjfs.namespace.call.MethodTable;
@@ -194,7 +195,14 @@ public final class SnapshotListings {
     ByteBuf status = Unpooled.buffer();
     directory.extension = Bytes.EMPTY;
     statusWriter.writeStatus(
-        context, caller, status, GetFileInfoResponseProto.FS_FIELD_NUMBER, directory, true, false);
+        context,
+        caller,
+        status,
+        GetFileInfoResponseProto.FS_FIELD_NUMBER,
+        directory,
+        InodeExtension.NO_POLICY,
+        true,
+        false);
     return parseMessage(GetFileInfoResponseProto.parser(), ByteBufUtil.getBytes(status))
         .getFs()
         .toBuilder()

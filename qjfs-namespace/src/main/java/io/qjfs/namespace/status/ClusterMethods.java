@@ -8,6 +8,7 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.qjfs.blocks.BlockService;
 import io.qjfs.blocks.health.BlockStatistics;
+import io.qjfs.blocks.health.UnhealthyBlockCounts;
 import io.qjfs.blocks.query.NodeReport;
 import io.qjfs.blocks.query.StorageTotals;
 import io.qjfs.namespace.call.AsyncMethod;
@@ -32,6 +33,7 @@ import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.GetDat
 import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.GetDatanodeReportResponseProto;
 import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.GetDatanodeStorageReportRequestProto;
 import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.GetDatanodeStorageReportResponseProto;
+import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.GetFsECBlockGroupStatsResponseProto;
 import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.GetFsReplicatedBlockStatsResponseProto;
 import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.GetFsStatsResponseProto;
 import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.GetServerDefaultsResponseProto;
@@ -67,6 +69,10 @@ public final class ClusterMethods {
     methods.registerRead(
         "getFsReplicatedBlockStats",
         (context, _, _, reply) -> writeMessage(reply, getBlockStatistics(waitForTotals(context))));
+    methods.registerRead(
+        "getFsECBlockGroupStats",
+        (context, _, _, reply) ->
+            writeMessage(reply, getGroupStatistics(waitForTotals(context).blockCounts().groups())));
     methods.register(Protocols.CLIENT, "getDatanodeReport", (AsyncMethod) this::getDatanodeReport);
     methods.register(
         Protocols.CLIENT, "getDatanodeStorageReport", (AsyncMethod) this::getDatanodeStorageReport);
@@ -111,13 +117,26 @@ public final class ClusterMethods {
   }
 
   private static GetFsReplicatedBlockStatsResponseProto getBlockStatistics(StorageTotals totals) {
+    UnhealthyBlockCounts.Share counts = totals.blockCounts().getReplicatedShare();
     return GetFsReplicatedBlockStatsResponseProto.newBuilder()
-        .setLowRedundancy(totals.blockCounts().underReplicatedCount())
-        .setCorruptBlocks(totals.blockCounts().corruptCount())
-        .setMissingBlocks(totals.blockCounts().missingCount())
+        .setLowRedundancy(counts.underReplicatedCount())
+        .setCorruptBlocks(counts.corruptCount())
+        .setMissingBlocks(counts.missingCount())
         .setPendingDeletionBlocks(totals.pendingDeletionCount())
         .setMissingReplOneBlocks(getMissingUnreplicatedCount(totals))
         // A required field that qjfs does not track.
+        .setBlocksInFuture(0)
+        .build();
+  }
+
+  private static GetFsECBlockGroupStatsResponseProto getGroupStatistics(
+      UnhealthyBlockCounts.Share counts) {
+    return GetFsECBlockGroupStatsResponseProto.newBuilder()
+        .setLowRedundancy(counts.underReplicatedCount())
+        .setCorruptBlocks(counts.corruptCount())
+        .setMissingBlocks(counts.missingCount())
+        // The statistics of replicated blocks have all pending deletions.
+        .setPendingDeletionBlocks(0)
         .setBlocksInFuture(0)
         .build();
   }
@@ -163,18 +182,17 @@ public final class ClusterMethods {
       Function<List<NodeReport>, byte[]> responseEncoder)
       throws RemoteError {
     context.checkSuperuser(caller);
-    return CompletableFuture.supplyAsync(
-        () -> {
-          List<NodeReport> reports = new ArrayList<>();
-          if (type != DatanodeReportTypeProto.DEAD) {
-            reports.addAll(blocks.getNodeReports(true));
-          }
-          if (type != DatanodeReportTypeProto.LIVE) {
-            reports.addAll(blocks.getNodeReports(false));
-          }
-          reports.removeIf(report -> !includesState(type, report.info().getAdminState()));
-          return responseEncoder.apply(reports);
-        });
+    return CompletableFuture.supplyAsync(() -> {
+      List<NodeReport> reports = new ArrayList<>();
+      if (type != DatanodeReportTypeProto.DEAD) {
+        reports.addAll(blocks.getNodeReports(true));
+      }
+      if (type != DatanodeReportTypeProto.LIVE) {
+        reports.addAll(blocks.getNodeReports(false));
+      }
+      reports.removeIf(report -> !includesState(type, report.info().getAdminState()));
+      return responseEncoder.apply(reports);
+    });
   }
 
   private static boolean includesState(DatanodeReportTypeProto type, AdminState state) {
@@ -194,6 +212,8 @@ public final class ClusterMethods {
 
   /** Missing blocks of replication 1 are not counted separately. */
   private static long getMissingUnreplicatedCount(StorageTotals totals) {
-    return totals.blockCounts().missingCount() == 0 ? 0 : BlockStatistics.UNKNOWN_COUNT;
+    return totals.blockCounts().getReplicatedShare().missingCount() == 0
+        ? 0
+        : BlockStatistics.UNKNOWN_COUNT;
   }
 }

@@ -12,6 +12,7 @@ import io.qjfs.blocks.BlockService;
 import io.qjfs.namespace.access.PathLookup;
 import io.qjfs.namespace.access.SnapshotRules;
 import io.qjfs.namespace.accesstime.AccessRecorder;
+import io.qjfs.namespace.attribute.InodeExtension;
 import io.qjfs.namespace.attribute.Permissions;
 import io.qjfs.namespace.call.CallContext;
 import io.qjfs.namespace.call.MethodTable;
@@ -105,7 +106,14 @@ public final class StatusMethods {
       replicaWaits.waitForLocations(
           context,
           statusWriter.writeStatus(
-              context, caller, reply, STATUS_FIELD, inode, false, includesLocations));
+              context,
+              caller,
+              reply,
+              STATUS_FIELD,
+              inode,
+              lookup.getInheritedPolicy(),
+              false,
+              includesLocations));
     }
   }
 
@@ -143,11 +151,12 @@ public final class StatusMethods {
       rollbackRepair.requestIfNeeded(lookup.getPath(), file);
     }
     replicaWaits.waitForLocations(context, hasLocations);
-    if (!StatusWriter.hasFinalLength(file)) {
+    boolean showsOpenBlock = file.getConstruction() != null && !StatusWriter.hasOpenGroup(file);
+    if (showsOpenBlock && !StatusWriter.hasFinalLength(file)) {
       byte[] response = ByteBufUtil.getBytes(reply, start, reply.writerIndex() - start);
       OpenFileReads.checkLastBlockLocated(
           lookup.getPath(), response, offset, length, !hasLocations || blocks.isAwaitingReports());
-    } else if (file.getConstruction() != null) {
+    } else if (showsOpenBlock) {
       OpenFileReads.waitForRunningTruncation(blocks, context, file);
     }
     if (isCurrent) {
@@ -177,7 +186,8 @@ public final class StatusMethods {
       context.requestWork(
           (long) Math.min(PAGE_LIMIT, inode.getChildCount())
               + SnapshotView.countSkippedEntries(context.getView(), inode.getDirectory()));
-      PageWriter page = new PageWriter(context, caller, reply, includesLocations);
+      int policy = InodeExtension.resolvePolicy(inode.getExtension(), lookup.getInheritedPolicy());
+      PageWriter page = new PageWriter(context, caller, reply, policy, includesLocations);
       remainingCount =
           context.getView().list(inode.getDirectory(), startAfter, context.scratchInode, page);
       if (page.error != null) {
@@ -190,7 +200,14 @@ public final class StatusMethods {
       replicaWaits.waitForLocations(
           context,
           statusWriter.writeStatus(
-              context, caller, reply, STATUS_FIELD, inode, false, includesLocations));
+              context,
+              caller,
+              reply,
+              STATUS_FIELD,
+              inode,
+              lookup.getInheritedPolicy(),
+              false,
+              includesLocations));
     }
     writeVarintField(reply, DirectoryListingProto.REMAININGENTRIES_FIELD_NUMBER, remainingCount);
     endMessage(reply, start);
@@ -213,6 +230,7 @@ public final class StatusMethods {
     private final CallContext context;
     private final Caller caller;
     private final ByteBuf reply;
+    private final int policy;
     private final boolean includesLocations;
     private int entryCount;
     private long replicaCount;
@@ -220,8 +238,10 @@ public final class StatusMethods {
     boolean isReady = true;
     @Nullable RemoteError error;
 
-    PageWriter(CallContext context, Caller caller, ByteBuf reply, boolean includesLocations) {
+    PageWriter(
+        CallContext context, Caller caller, ByteBuf reply, int policy, boolean includesLocations) {
       this.context = context;
+      this.policy = policy;
       this.caller = caller;
       this.reply = reply;
       this.includesLocations = includesLocations;
@@ -236,13 +256,13 @@ public final class StatusMethods {
       try {
         isReady &=
             statusWriter.writeStatus(
-                context, caller, reply, STATUS_FIELD, inode, true, includesLocations);
+                context, caller, reply, STATUS_FIELD, inode, policy, true, includesLocations);
       } catch (RemoteError e) {
         error = e;
         return false;
       }
       if (includesLocations) {
-        replicaCount += (long) inode.getBlockCount() * inode.getAttributes().getReplication();
+        replicaCount += (long) inode.getBlockCount() * inode.getAttributes().getTargetCount();
       }
       return ++entryCount < PAGE_LIMIT && replicaCount < PAGE_LIMIT;
     }

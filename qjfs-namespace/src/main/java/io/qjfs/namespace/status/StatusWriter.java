@@ -8,8 +8,10 @@ import static io.qjfs.protocol.wire.ProtoWriter.writeVarintField;
 import io.netty.buffer.ByteBuf;
 import io.qjfs.blocks.BlockService;
 import io.qjfs.blocks.query.OpenBlockHolders;
+import io.qjfs.common.StripeLayout;
 import io.qjfs.namespace.attribute.InodeExtension;
 import io.qjfs.namespace.call.CallContext;
+import io.qjfs.namespace.erasure.Policies;
 import io.qjfs.namespace.storage.NodeAddresses;
 import io.qjfs.namespace.storage.ProcessRecords;
 import io.qjfs.protocol.auth.Caller;
@@ -32,6 +34,8 @@ public final class StatusWriter {
   /** Marks an inode with an ACL in the permission field, where Hadoop 2 clients expect it. */
   private static final int ACL_BIT = 1 << 12;
 
+  private static final int ERASURE_CODED_BIT = 1 << 14;
+
   private static final int MAX_VARINT_FIELD_BYTES = 11;
 
   /** A larger reply would block its event loop for seconds, and exceed that loop's buffers. */
@@ -43,16 +47,17 @@ public final class StatusWriter {
     this.blocks = blocks;
   }
 
-  public static int getWirePermission(int mode, byte[] extension) {
+  public static int getWirePermission(int mode, byte[] extension, boolean isErasureCoded) {
     boolean hasAcl =
         InodeExtension.hasFlag(
             extension, InodeExtension.HAS_ACCESS_ACL | InodeExtension.HAS_DEFAULT_ACL);
-    return mode | (hasAcl ? ACL_BIT : 0);
+    return mode | (hasAcl ? ACL_BIT : 0) | (isErasureCoded ? ERASURE_CODED_BIT : 0);
   }
 
   /**
    * Appends the status of an inode.
    *
+   * @param inheritedPolicy the erasure coding policy that applies to the inode's parent
    * @return false if some locations are not known yet
    */
   public boolean writeStatus(
@@ -61,11 +66,14 @@ public final class StatusWriter {
       ByteBuf output,
       int fieldNumber,
       Inode inode,
+      int inheritedPolicy,
       boolean includesName,
       boolean includesLocations)
       throws RemoteError {
     InodeAttributes attributes = inode.getAttributes();
-    int permission = getWirePermission(attributes.getPermission(), inode.getExtension());
+    StripeLayout layout = Policies.findLayout(inode, inheritedPolicy);
+    int permission =
+        getWirePermission(attributes.getPermission(), inode.getExtension(), layout != null);
     int start = beginMessage(output, fieldNumber);
     writeEntry(
         output,
@@ -78,7 +86,7 @@ public final class StatusWriter {
         output,
         inode.getModificationTime(),
         inode.getAccessTime(),
-        attributes.getReplication(),
+        attributes.getReportedReplication(),
         attributes.getBlockSize());
     boolean isReady =
         !includesLocations
@@ -91,10 +99,16 @@ public final class StatusWriter {
                 inode,
                 0,
                 inode.getLength());
-    writeIdentity(output, inode.getId(), inode.getChildCount(), permission);
-    if (inode.isDirectory()
-        && HistoryReader.findSnapshots(context.getView(), inode.getDirectory()) != null) {
-      writeSnapshottableFlags(output, permission);
+    writeIdentity(
+        output,
+        inode.getId(),
+        inode.getChildCount(),
+        permission,
+        inode.isDirectory()
+            && HistoryReader.findSnapshots(context.getView(), inode.getDirectory()) != null);
+    if (layout != null) {
+      Policies.writePolicy(
+          context.getView(), output, HdfsFileStatusProto.ECPOLICY_FIELD_NUMBER, layout);
     }
     endMessage(output, start);
     return isReady;
@@ -181,22 +195,15 @@ public final class StatusWriter {
     return valueOffset + length;
   }
 
-  /** The last occurrence of a field counts. */
-  private static void writeSnapshottableFlags(ByteBuf output, int wirePermission) {
-    writeVarintField(
-        output,
-        HdfsFileStatusProto.FLAGS_FIELD_NUMBER,
-        HdfsFileStatusProto.Flags.SNAPSHOT_ENABLED_VALUE
-            | ((wirePermission & ACL_BIT) == 0 ? 0 : HdfsFileStatusProto.Flags.HAS_ACL_VALUE));
-  }
-
   public static void writeIdentity(
-      ByteBuf output, long inodeId, int childCount, int wirePermission) {
+      ByteBuf output, long inodeId, int childCount, int wirePermission, boolean isSnapshottable) {
     writeVarintField(output, HdfsFileStatusProto.FILEID_FIELD_NUMBER, inodeId);
     writeVarintField(output, HdfsFileStatusProto.CHILDRENNUM_FIELD_NUMBER, childCount);
-    if ((wirePermission & ACL_BIT) != 0) {
-      writeVarintField(
-          output, HdfsFileStatusProto.FLAGS_FIELD_NUMBER, HdfsFileStatusProto.Flags.HAS_ACL_VALUE);
+    int flags = (wirePermission & ACL_BIT) == 0 ? 0 : HdfsFileStatusProto.Flags.HAS_ACL_VALUE;
+    flags |= (wirePermission & ERASURE_CODED_BIT) == 0 ? 0 : HdfsFileStatusProto.Flags.HAS_EC_VALUE;
+    flags |= isSnapshottable ? HdfsFileStatusProto.Flags.SNAPSHOT_ENABLED_VALUE : 0;
+    if (flags != 0) {
+      writeVarintField(output, HdfsFileStatusProto.FLAGS_FIELD_NUMBER, flags);
     }
   }
 
@@ -215,20 +222,25 @@ public final class StatusWriter {
       long offset,
       long length)
       throws RemoteError {
-    if (context.isStandbyRead() && file.getConstruction() != null) {
+    boolean hidesLastBlock = hasOpenGroup(file);
+    if (context.isStandbyRead() && file.getConstruction() != null && !hidesLastBlock) {
       // Only the active knows the state of a recovery, and which replicas a restart has affected.
       return false;
     }
     int lastIndex = file.getBlockCount() - 1;
-    long lastOffset = lastIndex < 0 ? 0 : file.getLength() - file.getBlockLength(lastIndex);
-    boolean isLastComplete = lastIndex >= 0 && hasFinalLength(file);
+    long fileLength = file.getLength();
+    if (hidesLastBlock) {
+      fileLength -= file.getBlockLength(lastIndex--);
+    }
+    long lastOffset = lastIndex < 0 ? 0 : fileLength - file.getBlockLength(lastIndex);
+    boolean isLastComplete = lastIndex >= 0 && (hidesLastBlock || hasFinalLength(file));
     boolean isReady = true;
     int start = beginMessage(output, fieldNumber);
     // Clients ask a storage node for the length of an incomplete block.
     writeVarintField(
         output,
         LocatedBlocksProto.FILELENGTH_FIELD_NUMBER,
-        isLastComplete ? file.getLength() : lastOffset);
+        isLastComplete ? fileLength : lastOffset);
     long blockOffset = 0;
     int lastBlockStart = -1;
     for (int index = 0;
@@ -275,8 +287,21 @@ public final class StatusWriter {
               lastOffset);
     }
     writeBooleanField(output, LocatedBlocksProto.ISLASTBLOCKCOMPLETE_FIELD_NUMBER, isLastComplete);
+    StripeLayout layout = file.getAttributes().getStripeLayout();
+    if (layout != null) {
+      Policies.writePolicy(
+          context.getView(), output, LocatedBlocksProto.ECPOLICY_FIELD_NUMBER, layout);
+    }
     endMessage(output, start);
     return isReady;
+  }
+
+  /**
+   * An incomplete block group is hidden from readers. A client would take the length of its first
+   * internal block for that of the group, and decode wrong bytes from the parity blocks.
+   */
+  static boolean hasOpenGroup(Inode file) {
+    return file.getConstruction() != null && file.getAttributes().isStriped();
   }
 
   /** During a truncation, some replicas have the old length, so clients must not ask them. */
@@ -293,6 +318,16 @@ public final class StatusWriter {
       Inode file,
       int index,
       long offset) {
+    StripeLayout layout = file.getAttributes().getStripeLayout();
+    if (layout != null) {
+      return blocks.writeLocatedGroup(
+          output,
+          fieldNumber,
+          file.getBlockId(index),
+          file.getBlockGenerationStamp(index),
+          file.getBlockLength(index),
+          offset);
+    }
     SharedBlock shared =
         SnapshotView.findIncompleteBlock(context.getView(), file.getBlockId(index));
 

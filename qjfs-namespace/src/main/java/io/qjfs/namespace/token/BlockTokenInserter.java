@@ -3,10 +3,13 @@ package io.qjfs.namespace.token;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.qjfs.blocks.token.BlockTokens;
+import io.qjfs.blocks.wire.InternalIds;
 import io.qjfs.namespace.request.MessageFields;
+import io.qjfs.protocol.wire.ProtoMessages;
 import io.qjfs.protocol.wire.ProtoReader;
 import io.qjfs.protocol.wire.ProtoWriter;
 import io.qjfs.protocol.wire.RemoteError;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.AccessModeProto;
@@ -59,10 +62,15 @@ record BlockTokenInserter(BlockTokens tokens, AccessModeProto mode, List<Set<Int
     int messageStart = input.getPosition();
     skipToField(input, LocatedBlockProto.B_FIELD_NUMBER);
     var block = new MessageFields(input.readBytes(), ExtendedBlockProto.NUMBYTES_FIELD_NUMBER);
+    long blockId = block.getLong(ExtendedBlockProto.BLOCKID_FIELD_NUMBER);
+    if (InternalIds.isInternalId(blockId)) {
+      copyLocatedGroup(
+          Arrays.copyOfRange(input.getArray(), messageStart, input.getLimit()), output);
+      return;
+    }
     int tokenStart = skipToField(input, LocatedBlockProto.BLOCKTOKEN_FIELD_NUMBER);
     input.skipBytes(input.readLength());
     output.writeBytes(input.getArray(), messageStart, tokenStart - messageStart);
-    long blockId = block.getLong(ExtendedBlockProto.BLOCKID_FIELD_NUMBER);
     if (previous.encoded == null || previous.blockId != blockId) {
       String poolId = block.getString(ExtendedBlockProto.POOLID_FIELD_NUMBER);
       previous.blockId = blockId;
@@ -72,6 +80,19 @@ record BlockTokenInserter(BlockTokens tokens, AccessModeProto mode, List<Set<Int
         output, LocatedBlockProto.BLOCKTOKEN_FIELD_NUMBER, previous.encoded);
     output.writeBytes(
         input.getArray(), input.getPosition(), input.getLimit() - input.getPosition());
+  }
+
+  /** A block group has a further token for each of its internal blocks in {@code blockIndices}. */
+  private void copyLocatedGroup(byte[] message, ByteBuf output) throws RemoteError {
+    var group = ProtoMessages.parseMessage(LocatedBlockProto.parser(), message).toBuilder();
+    ExtendedBlockProto block = group.getB();
+    group
+        .setBlockToken(tokens.createToken(block.getPoolId(), block.getBlockId(), mode))
+        .clearBlockTokens();
+    for (byte index : group.getBlockIndices().toByteArray()) {
+      group.addBlockTokens(tokens.createToken(block.getPoolId(), block.getBlockId() + index, mode));
+    }
+    ProtoMessages.writeMessage(output, group.build());
   }
 
   /** Reads up to the value of a required field. Returns the position of its tag. */

@@ -9,6 +9,7 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.qjfs.blocks.BlockService;
 import io.qjfs.blocks.token.BlockTokens;
+import io.qjfs.blocks.wire.InternalIds;
 import io.qjfs.namespace.access.PathLookup;
 import io.qjfs.namespace.attribute.Permissions;
 import io.qjfs.namespace.call.CallContext;
@@ -129,7 +130,7 @@ public final class BlockTokenMethods {
       NamespaceView view, long blockId, Caller caller, byte[] clientName) {
     Inode file = new Inode();
     return blockId != 0
-        && view.readFileOfIncompleteBlock(blockId, file)
+        && view.readFileOfIncompleteBlock(InternalIds.getRowId(blockId), file)
         && LeaseHolder.holdsLease(file, caller, clientName);
   }
 

@@ -3,6 +3,8 @@ package io.qjfs.namespace.lease;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.qjfs.blocks.recovery.RecoveryDecision;
+import io.qjfs.blocks.wire.InternalIds;
+import io.qjfs.common.FeatureLevel;
 import io.qjfs.namespace.FakeBlockService;
 import io.qjfs.namespace.NamespaceFixture;
 import io.qjfs.store.inode.Inode;
@@ -93,12 +95,11 @@ public final class RequestGenerator {
     Message.Builder result = message.toBuilder();
     message
         .getAllFields()
-        .forEach(
-            (field, value) -> {
-              if (value instanceof Message || random.nextInt(8) == 0) {
-                result.setField(field, mutateValue(field, value));
-              }
-            });
+        .forEach((field, value) -> {
+          if (value instanceof Message || random.nextInt(8) == 0) {
+            result.setField(field, mutateValue(field, value));
+          }
+        });
     return result.build();
   }
 
@@ -132,7 +133,9 @@ public final class RequestGenerator {
         for (int count = random.nextInt(4); count > 0; count--) {
           message.addRepeatedField(field, generateValue(field));
         }
-      } else if (field.isRequired() || random.nextInt(20) < (isRefused ? 1 : 15)) {
+      } else if (field.isRequired()
+          || random.nextInt(20)
+              < (isRefused && !field.getContainingType().getName().contains("Erasure") ? 1 : 15)) {
         message.setField(field, generateValue(field));
       }
     }
@@ -159,7 +162,7 @@ public final class RequestGenerator {
   /** Returns a decision for the file of the last request. */
   public RecoveryDecision generateDecision() {
     return new RecoveryDecision(
-        generateNumber("blockId"),
+        InternalIds.getRowId(generateNumber("blockId")),
         Math.max(1, LeaseRecovery.getRecoveryId(openFile)),
         chooseValue(List.of(RecoveryDecision.Action.values())),
         random.nextInt(130),
@@ -173,22 +176,39 @@ public final class RequestGenerator {
     int lastIndex = openFile.getBlockCount() - 1;
     return switch (field) {
       case "fileId" -> openFile.getId();
-      case "blockId" -> lastIndex < 0 ? 0 : openFile.getBlockId(lastIndex);
+      case "blockId" -> lastIndex < 0 ? 0 : getWireId(openFile.getBlockId(lastIndex));
+      case "numBytes" ->
+          openFile.getAttributes().isStriped() && random.nextBoolean()
+              ? openFile.getAttributes().getBlockCapacity()
+              : generateLength();
       case "generationStamp" ->
           lastIndex < 0 || random.nextInt(4) == 0
               ? view.getLastGenerationStamp()
               : openFile.getBlockGenerationStamp(lastIndex);
       case "perm" -> random.nextInt(3) == 0 ? random.nextInt(02000) : 0777;
       case "replication" -> 1 + random.nextInt(3);
-      case "blockSize" -> NamespaceFixture.BLOCK_SIZE;
+      case "blockSize" ->
+          view.getFeatureLevel() == FeatureLevel.BASE ? NamespaceFixture.BLOCK_SIZE : 1024;
       case "namespaceQuota", "storagespaceQuota" ->
           random.nextBoolean() ? -1 : random.nextInt(3000);
-      default -> Math.min(NamespaceFixture.BLOCK_SIZE, random.nextInt(130));
+      default -> generateLength();
     };
+  }
+
+  private long generateLength() {
+    return Math.min(NamespaceFixture.BLOCK_SIZE, random.nextInt(130));
+  }
+
+  private long getWireId(long blockId) {
+    return openFile.getAttributes().isStriped()
+        ? InternalIds.composeInternalId(blockId, 0)
+        : blockId;
   }
 
   private String generateString(String field) {
     return switch (field) {
+      case "ecPolicyName", "policies" ->
+          chooseValue(List.of("", "replication", "RS-2-1-1k", "RS-2-1-1k", "RS-6-3-1024k"));
       case "trg", "srcs" ->
           closedFilePaths.isEmpty() || random.nextInt(10) == 0
               ? generatePath()

@@ -14,6 +14,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.qjfs.blocks.token.BlockKeyRing;
 import io.qjfs.blocks.token.BlockTokens;
+import io.qjfs.common.FeatureLevel;
 import io.qjfs.namespace.FakeBlockService;
 import io.qjfs.namespace.NamespaceFixture;
 import io.qjfs.namespace.call.ChangeMethod;
@@ -111,6 +112,33 @@ class BlockTokenMethodsTest {
         "setXAttr",
         "src: '/file' xAttr { namespace: SECURITY name: 'hdfs.unreadable.by.superuser' } flag: 1");
     fixture.assertError(ErrorType.ACCESS_CONTROL, ROOT, "getLocatedFileInfo", WITH_TOKENS);
+  }
+
+  @Test
+  void givesATokenForEachInternalBlockOfAGroup() throws Exception {
+    fixture.setFeatureLevel(FeatureLevel.LATEST);
+    String writer = "src: '/striped' clientName: 'alice' ";
+    fixture.callMethod(
+        ALICE,
+        "create",
+        writer
+            + "masked { perm: 0600 } createFlag: 1 createParent: true replication: 1 blockSize:"
+            + " 1048576 ecPolicyName: 'RS-6-3-1024k'");
+    LocatedBlockProto group = getBlocks(ALICE, "addBlock", writer).getFirst();
+    LocatedBlockProto updated =
+        getBlocks(ALICE, "updateBlockForPipeline", "block {%s} clientName: 'alice'", group.getB())
+            .getFirst();
+
+    assertThat(group.getBlockTokensList())
+        .doesNotHaveDuplicates()
+        .hasSize(9)
+        .isEqualTo(updated.getBlockTokensList());
+    for (int index = 0; index < 9; index++) {
+      assertThat(group.getBlockTokens(index))
+          .isEqualTo(
+              tokens.createToken(
+                  FakeBlockService.POOL_ID, group.getB().getBlockId() + index, WRITE));
+    }
   }
 
   @Test

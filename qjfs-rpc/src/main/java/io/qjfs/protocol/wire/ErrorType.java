@@ -23,6 +23,7 @@ public enum ErrorType {
   PATH_IS_NOT_DIRECTORY("org.apache.hadoop.fs.PathIsNotDirectoryException"),
   ACL("org.apache.hadoop.hdfs.protocol.AclException"),
   XATTR_NOT_FOUND("org.apache.hadoop.hdfs.protocol.XAttrNotFoundException"),
+  NO_EC_POLICY_SET("org.apache.hadoop.hdfs.protocol.NoECPolicySetException"),
   NAME_QUOTA_EXCEEDED("org.apache.hadoop.hdfs.protocol.NSQuotaExceededException"),
   SPACE_QUOTA_EXCEEDED("org.apache.hadoop.hdfs.protocol.DSQuotaExceededException"),
   NAME_TOO_LONG("org.apache.hadoop.hdfs.protocol.FSLimitException$PathComponentTooLongException"),

@@ -16,16 +16,17 @@ public final class Writables {
     output.writeBytes(bytes);
   }
 
-  /** Encodes a value that is not negative: one byte, or a length marker and big-endian bytes. */
+  /** Encodes one byte, or a marker of sign and length and the big-endian bytes of the magnitude. */
   public static void writeNumber(ByteBuf output, long value) {
-    if (value <= Byte.MAX_VALUE) {
+    if (value >= MIN_SINGLE_BYTE_VALUE && value <= Byte.MAX_VALUE) {
       output.writeByte((int) value);
       return;
     }
-    int byteCount = Long.BYTES - Long.numberOfLeadingZeros(value) / Byte.SIZE;
-    output.writeByte(MIN_SINGLE_BYTE_VALUE - byteCount);
+    long magnitude = value < 0 ? ~value : value;
+    int byteCount = Long.BYTES - Long.numberOfLeadingZeros(magnitude) / Byte.SIZE;
+    output.writeByte(MIN_SINGLE_BYTE_VALUE - byteCount - (value < 0 ? Long.BYTES : 0));
     for (int index = byteCount - 1; index >= 0; index--) {
-      output.writeByte((int) (value >>> (index * Byte.SIZE)));
+      output.writeByte((int) (magnitude >>> (index * Byte.SIZE)));
     }
   }
 }

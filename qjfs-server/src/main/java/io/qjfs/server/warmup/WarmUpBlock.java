@@ -6,6 +6,8 @@ import static io.qjfs.protocol.wire.ProtoWriter.writeBytesField;
 import static io.qjfs.protocol.wire.ProtoWriter.writeVarintField;
 
 import io.netty.buffer.ByteBuf;
+import io.qjfs.blocks.wire.InternalIds;
+import io.qjfs.namespace.erasure.PolicyTable;
 import io.qjfs.protocol.wire.ProtoReader;
 import java.util.ArrayList;
 import java.util.List;
@@ -40,6 +42,18 @@ record WarmUpBlock(
       }
     }
     return new WarmUpBlock(poolId, id, generationStamp, length, nodeUuids);
+  }
+
+  /** Returns the replica on the node at {@code index}, which for a group is an internal block. */
+  WarmUpBlock getReplica(int index) {
+    return InternalIds.isInternalId(id)
+        ? new WarmUpBlock(
+            poolId,
+            id + index,
+            generationStamp,
+            PolicyTable.DEFAULT_LAYOUT.getInternalBlockLength(length, index),
+            nodeUuids)
+        : this;
   }
 
   /** Advances {@code message} to the value of a field that it must contain, and returns it. */

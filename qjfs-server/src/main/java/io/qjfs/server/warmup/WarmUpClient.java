@@ -8,6 +8,7 @@ import static io.qjfs.protocol.wire.ProtoWriter.writeVarintField;
 
 import io.netty.buffer.ByteBuf;
 import io.qjfs.namespace.call.CallContext;
+import io.qjfs.namespace.erasure.PolicyTable;
 import io.qjfs.protocol.client.RpcMethod;
 import io.qjfs.protocol.wire.ProtoReader;
 import io.qjfs.protocol.wire.Protocols;
@@ -62,6 +63,7 @@ final class WarmUpClient {
 
   private static final long BLOCK_BYTES = 128L << 20;
   private static final int MAX_FILE_COUNT = 5;
+  private static final int STRIPED_JOB_INTERVAL = 16;
   private static final int CREATE_FLAG = 1;
   private static final Map<String, RpcMethod> METHODS = new ConcurrentHashMap<>();
 
@@ -95,12 +97,17 @@ final class WarmUpClient {
     String parent = homePath + "/batch-" + random.nextInt(4);
     String directory = createPath(parent);
     int fileCount = random.nextInt(MAX_FILE_COUNT);
-    if (fileCount == 0 || random.nextBoolean()) {
+    boolean isStriped = random.nextInt(STRIPED_JOB_INTERVAL) == 0;
+    if (fileCount == 0 || isStriped || random.nextBoolean()) {
       planDirectory(directory, 0755);
+    }
+    if (isStriped) {
+      planCall("setErasureCodingPolicy", directory, _ -> {});
     }
     for (; fileCount > 0; fileCount--) {
       String path = createPath(directory);
-      planWrite(path);
+      planWrite(
+          path, isStriped ? BLOCK_BYTES * PolicyTable.DEFAULT_LAYOUT.dataUnits() : BLOCK_BYTES);
       planReads(path, directory);
       if (random.nextInt(16) == 0) {
         planBurst(() -> planReads(path, directory));
@@ -223,7 +230,7 @@ final class WarmUpClient {
     planStep(new Step(method, path, fieldWriter, _ -> {}));
   }
 
-  private void planWrite(String path) {
+  private void planWrite(String path, long blockCapacity) {
     int replication = random.nextInt(8) == 0 ? random.nextInt(2, 7) : 3;
     planStep(
         new Step(
@@ -233,7 +240,7 @@ final class WarmUpClient {
             this::handleCreateReply));
     for (int count = (int) (2 * random.nextExponential()); count > 0; count--) {
       long length =
-          count == 1 ? random.nextLong(1, BLOCK_BYTES >> random.nextInt(24)) : BLOCK_BYTES;
+          count == 1 ? random.nextLong(1, blockCapacity >> random.nextInt(24)) : blockCapacity;
       planStep(
           new Step(
               "addBlock",

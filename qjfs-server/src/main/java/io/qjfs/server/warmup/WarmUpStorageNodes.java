@@ -90,8 +90,13 @@ final class WarmUpStorageNodes {
     }
   }
 
-  private void sendReports(WarmUpBlock block) {
-    for (String uuid : block.nodeUuids()) {
+  private void sendReports(WarmUpBlock wholeBlock) {
+    for (int index = 0; index < wholeBlock.nodeUuids().size(); index++) {
+      String uuid = wholeBlock.nodeUuids().get(index);
+      WarmUpBlock block = wholeBlock.getReplica(index);
+      if (block.length() == 0) {
+        continue;
+      }
       for (WarmUpConnection server : servers) {
         if (block.id() % RECEIVING_INTERVAL == 0) {
           sendReport(server, uuid, block, BlockStatus.RECEIVING_VALUE);

@@ -165,10 +165,12 @@ public final class InodeAttributes {
 
   /** Returns the space of a block or block group. An incomplete one counts as full. */
   public long computeBlockSpace(long length, boolean isComplete) {
-    long reservedLength = isComplete ? length : Math.max(length, blockCapacity);
-    return stripeLayout == null
-        ? reservedLength * replication
-        : stripeLayout.computeSpaceConsumed(reservedLength);
+    if (stripeLayout == null) {
+      return replication * (isComplete ? length : Math.max(length, blockSize));
+    }
+    return isComplete
+        ? stripeLayout.computeSpaceConsumed(length)
+        : blockSize * stripeLayout.getTotalUnits();
   }
 
   public long getBlockSize() {

@@ -78,8 +78,8 @@ public final class BenchCommand implements Callable<Integer> {
       names = "--site",
       paramLabel = "AGE",
       description =
-          "Variant of the namespace and the traffic: aged, imported, zoned or fresh (default:"
-              + " aged).")
+          "Variant of the namespace and the traffic: aged, imported, zoned, striped or fresh"
+              + " (default: aged).")
   SiteAge siteAge = SiteAge.AGED;
 
   @Option(
@@ -210,7 +210,8 @@ public final class BenchCommand implements Callable<Integer> {
     checkOptions();
     driverWarmup = CompletableFuture.runAsync(() -> SiteLoad.warmUpDriver(getConnectionCount()));
     int nodeCount =
-        Objects.requireNonNullElse(storageNodeCount, SiteParameters.getDefaultNodeCount(scale));
+        Objects.requireNonNullElse(
+            storageNodeCount, SiteParameters.getDefaultNodeCount(scale, siteAge));
     boolean qjfs = clusterOptions.isQjfs();
     var model =
         new SiteModel(new SiteParameters(scale, seed, nodeCount, emptyFiles || !qjfs, siteAge));

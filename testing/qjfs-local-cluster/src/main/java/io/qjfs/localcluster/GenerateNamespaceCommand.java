@@ -68,7 +68,8 @@ public final class GenerateNamespaceCommand implements Callable<Integer> {
   @Option(
       names = "--site",
       paramLabel = "AGE",
-      description = "Variant of the namespace: aged, imported or fresh (default: aged).")
+      description =
+          "Variant of the namespace: aged, imported, zoned, striped or fresh (default: aged).")
   private SiteAge siteAge = SiteAge.AGED;
 
   @Option(

@@ -69,7 +69,9 @@ final class StartOptions {
   @Option(
       names = "--site",
       paramLabel = "AGE",
-      description = "Variant of the generated namespace: aged, imported or fresh (default: aged).")
+      description =
+          "Variant of the generated namespace: aged, imported, zoned, striped or fresh (default:"
+              + " aged).")
   SiteAge siteAge = SiteAge.AGED;
 
   @Option(names = "--generate-empty-files", description = "Generate files without blocks.")
@@ -90,7 +92,8 @@ final class StartOptions {
   LauncherSettings createSettings() {
     int nodeCount =
         Objects.requireNonNullElse(
-            storageNodeCount, dataNodeCount > 0 ? 0 : SiteParameters.getDefaultNodeCount(scale));
+            storageNodeCount,
+            dataNodeCount > 0 ? 0 : SiteParameters.getDefaultNodeCount(scale, siteAge));
     checkRange("--data-nodes", dataNodeCount, 0, LocalPorts.MAX_DATA_NODES);
     checkRange("--data-node-mib", dataNodeMebibytes, 0, Integer.MAX_VALUE);
     if (dataNodeCount > 0 && (nodeCount > 0 || scale > 0)) {

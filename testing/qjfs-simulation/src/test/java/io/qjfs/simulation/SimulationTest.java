@@ -49,6 +49,8 @@ class SimulationTest {
             "method.getQuotaUsage",
             "client.outcome_evicted",
             "storage.replica_deleted",
+            "storage.internal_block_copied",
+            "storage.internal_block_reconstructed",
             "disk.sync_failed");
   }
 

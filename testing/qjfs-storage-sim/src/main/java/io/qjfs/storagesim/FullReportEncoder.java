@@ -151,7 +151,12 @@ final class FullReportEncoder {
       long idGroups = Long.expand(batchIds[index] << 1, VARINT_PAYLOAD_BITS);
       long lengthGroups = Long.expand(batchLengths[index], VARINT_PAYLOAD_BITS);
       long stamp = batchStamps[index];
-      offset = putGroups(bytes, putGroups(bytes, offset, idGroups), lengthGroups);
+      // The ID of an internal block needs ten bytes.
+      offset =
+          batchIds[index] < 0
+              ? ProtoWriter.putVarint(bytes, offset, ProtoWriter.encodeZigZag(batchIds[index]))
+              : putGroups(bytes, offset, idGroups);
+      offset = putGroups(bytes, offset, lengthGroups);
       // The zero byte that follows the stamp is the state FINALIZED.
       if (stamp == SiteModel.GENERATION_STAMP) {
         offset = putGroups(bytes, offset, USUAL_STAMP_GROUPS) + 1;

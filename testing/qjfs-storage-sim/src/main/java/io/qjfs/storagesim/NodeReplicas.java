@@ -54,7 +54,10 @@ final class NodeReplicas {
       SiteBlocks blocks = site.getBlocks();
       long rank = blocks.findRank(blockId);
       return new Replica(
-          blockId, blocks.getGenerationStamp(rank), blocks.getLength(rank), ReplicaState.FINALIZED);
+          blockId,
+          blocks.getGenerationStamp(rank),
+          blocks.getReplicaLength(blockId),
+          ReplicaState.FINALIZED);
     }
     int index = written.findLowerBound(blockId);
     return hasEntry(index, blockId) && written.getTag(index) != TOMBSTONE
@@ -118,6 +121,10 @@ final class NodeReplicas {
     }
     long rank = site.getBlocks().findRank(blockId);
     int position = rank < 0 ? -1 : site.getBlocks().findReplicaPosition(nodeIndex, rank);
-    return position < 0 || removedGenerated.getBit(position) ? -1 : position;
+    return position < 0
+            || removedGenerated.getBit(position)
+            || site.getBlocks().getReplicaId(nodeIndex, rank) != blockId
+        ? -1
+        : position;
   }
 }

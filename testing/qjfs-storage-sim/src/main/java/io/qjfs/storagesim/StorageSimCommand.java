@@ -92,7 +92,9 @@ public final class StorageSimCommand implements Callable<Integer> {
   @Option(
       names = "--site",
       paramLabel = "AGE",
-      description = "Variant of the generated namespace: aged, imported or fresh (default: aged).")
+      description =
+          "Variant of the generated namespace: aged, imported, zoned, striped or fresh (default:"
+              + " aged).")
   SiteAge siteAge = SiteAge.AGED;
 
   @Option(names = "--empty-files", description = "The generated namespace has no blocks.")

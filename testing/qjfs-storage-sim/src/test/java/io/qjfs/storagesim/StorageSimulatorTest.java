@@ -83,7 +83,7 @@ class StorageSimulatorTest {
   @ParameterizedTest
   @EnumSource
   void reportsGeneratedReplicasToEveryServerAndAgainOnRequest(SiteAge age) throws Exception {
-    site = new SiteParameters(0.00001, 1, HOSTED_NODES, false, age);
+    site = createSite(age);
     startSimulator();
     Map<Long, Replica> expected = listGeneratedReplicas(2);
     assertThat(active.getReplicas(2)).isEqualTo(expected).isEqualTo(standby.getReplicas(2));
@@ -218,10 +218,9 @@ class StorageSimulatorTest {
                         .setDataUnits(3)
                         .setParityUnits(2)));
     active.addCommand(0, command.build());
-    waitUntil(
-        () ->
-            active.getReplicas(2).containsKey(firstId + 1)
-                && active.getReplicas(3).containsKey(firstId + 3));
+    waitUntil(() ->
+        active.getReplicas(2).containsKey(firstId + 1)
+            && active.getReplicas(3).containsKey(firstId + 3));
     assertThat(active.getReplicas(2).get(firstId + 1))
         .isEqualTo(new Replica(firstId + 1, 1001, 7, FINALIZED));
     assertThat(active.getReplicas(3).get(firstId + 3))
@@ -243,7 +242,7 @@ class StorageSimulatorTest {
   @ParameterizedTest
   @EnumSource
   void keepsReplicaListsAcrossRestarts(SiteAge age) throws Exception {
-    site = new SiteParameters(0.00001, 1, HOSTED_NODES, false, age);
+    site = createSite(age);
     startSimulator();
     List<Long> generatedIds = List.copyOf(active.getReplicas(0).keySet());
     control.storeReplicas(NEW_BLOCK_ID, 1001, 77, BEING_WRITTEN, 0);
@@ -393,18 +392,24 @@ class StorageSimulatorTest {
     assertThat(channel.isOpen()).isFalse();
   }
 
+  /** A block group needs more nodes than the simulator hosts. */
+  private static SiteParameters createSite(SiteAge age) {
+    return age == SiteAge.STRIPED
+        ? new SiteParameters(0.00002, 1, 9, false, age)
+        : new SiteParameters(0.00001, 1, HOSTED_NODES, false, age);
+  }
+
   private Map<Long, Replica> listGeneratedReplicas(int nodeIndex) {
     var model = new SiteModel(site);
     SiteBlocks blocks = model.getBlocks();
     return LongStream.range(0, model.getBlockCount())
         .filter(rank -> blocks.findReplicaPosition(nodeIndex, rank) >= 0)
-        .mapToObj(
-            rank ->
-                new Replica(
-                    blocks.getBlockId(rank),
-                    blocks.getGenerationStamp(rank),
-                    blocks.getLength(rank),
-                    FINALIZED))
+        .mapToObj(rank ->
+            new Replica(
+                blocks.getReplicaId(nodeIndex, rank),
+                blocks.getGenerationStamp(rank),
+                blocks.getReplicaLength(blocks.getReplicaId(nodeIndex, rank)),
+                FINALIZED))
         .collect(Collectors.toMap(Replica::blockId, replica -> replica));
   }
 

@@ -22,12 +22,12 @@ import java.util.stream.Stream;
  */
 public final class SiteAttributes {
   private static final int PERMISSION_COUNT = 1 << 9;
-  private static final int REPLICATION_COUNT = SiteModel.MAXIMUM_REPLICATION + 1;
+  private static final int REPLICATION_COUNT = SiteModel.MAXIMUM_REPLICATION + 2;
   private static final int ALL_ACCESS = 7;
   private static final int READ_EXECUTE = 5;
   private static final byte[] NO_EXTENSION = InodeExtension.EMPTY.toBytes();
 
-  /** Indexed by permission and replication, then by owner. */
+  /** Indexed by permission and replication (the last for a striped file), then by owner. */
   private final InodeAttributes[][] cache =
       new InodeAttributes[REPLICATION_COUNT * PERMISSION_COUNT][];
 
@@ -62,12 +62,14 @@ public final class SiteAttributes {
     defaults.add(new AclEntry(true, EntryType.OTHER, "", 0));
     Acl acl = new Acl(0750, defaults).createChildAcl(inode.getPermission(), inode.isDirectory());
     var quota = new Quota(inode.getNameQuota(), inode.getSpaceQuota());
-    return new InodeExtension(quota, acl.entries(), List.of()).toBytes();
+    return new InodeExtension(quota, acl.entries(), List.of(), InodeExtension.NO_POLICY).toBytes();
   }
 
   public InodeAttributes getAttributes(SiteInode inode) {
     boolean isDirectory = inode.isDirectory();
-    int modeIndex = REPLICATION_COUNT * inode.getPermission() + inode.getReplication();
+    int modeIndex =
+        REPLICATION_COUNT * inode.getPermission()
+            + Math.min(inode.getReplication(), REPLICATION_COUNT - 1);
     InodeAttributes[] byOwner = cache[modeIndex];
     if (byOwner == null) {
       byOwner = new InodeAttributes[SiteModel.OWNER_COUNT];

@@ -242,7 +242,9 @@ final class StorageLossScenarios {
       int replicaCount = model.getBlocks().getReplicaNodes(rank, nodes);
       long lostCount =
           Arrays.stream(nodes, 0, replicaCount).filter(node -> node < nodeCount).count();
-      missingCount += lostCount == replicaCount ? 1 : 0;
+      boolean isGroup = model.getBlocks().getReplicaId(nodes[0], rank) < 0;
+      missingCount +=
+          lostCount > (isGroup ? SiteModel.STRIPE_LAYOUT.parityUnits() : replicaCount - 1) ? 1 : 0;
       underReplicatedCount += lostCount > 0 ? 1 : 0;
     }
     long scaledCount = Math.max(blockCount, SAMPLED_BLOCK_COUNT);

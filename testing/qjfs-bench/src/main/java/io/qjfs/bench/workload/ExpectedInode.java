@@ -41,7 +41,16 @@ interface ExpectedInode {
   /** Returns how many locations each block must have; reports of the others may be in transit. */
   int getMinimumLocationCount();
 
+  default boolean isStriped() {
+    return false;
+  }
+
+  /** Returns the file bytes in a full block or block group. */
+  default long getBlockCapacity() {
+    return SiteModel.BLOCK_SIZE;
+  }
+
   default int getBlockCount() {
-    return (int) Math.ceilDiv(getLength(), SiteModel.BLOCK_SIZE);
+    return (int) Math.ceilDiv(getLength(), getBlockCapacity());
   }
 }

@@ -19,6 +19,8 @@ final class FileStatusReply {
   /** Set in {@link #permission} from the flags, because the stock client drops the sent bit. */
   static final int ACL_BIT = 1 << 12;
 
+  static final int ERASURE_CODED_BIT = 1 << 14;
+
   /** A string field, as a range of the reader's array. */
   static final class Text {
     private byte[] array = new byte[0];
@@ -78,7 +80,7 @@ final class FileStatusReply {
 
   void readMessage(ProtoReader reader) {
     clearFields();
-    boolean hasAcl = false;
+    int flags = 0;
     int limit = reader.beginMessage();
     while (reader.hasRemaining()) {
       int tag = reader.readTag();
@@ -99,12 +101,14 @@ final class FileStatusReply {
         case (11 << 3) | VARINT -> blockSize = reader.readVarint();
         case (13 << 3) | VARINT -> inodeId = reader.readVarint();
         case (14 << 3) | VARINT -> childCount = reader.readInt();
-        case (HdfsFileStatusProto.FLAGS_FIELD_NUMBER << 3) | VARINT ->
-            hasAcl = (reader.readInt() & HdfsFileStatusProto.Flags.HAS_ACL_VALUE) != 0;
+        case (HdfsFileStatusProto.FLAGS_FIELD_NUMBER << 3) | VARINT -> flags = reader.readInt();
         default -> reader.skipField(tag);
       }
     }
-    permission = (permission & ~ACL_BIT) | (hasAcl ? ACL_BIT : 0);
+    permission =
+        (permission & ~(ACL_BIT | ERASURE_CODED_BIT))
+            | ((flags & HdfsFileStatusProto.Flags.HAS_ACL_VALUE) == 0 ? 0 : ACL_BIT)
+            | ((flags & HdfsFileStatusProto.Flags.HAS_EC_VALUE) == 0 ? 0 : ERASURE_CODED_BIT);
     reader.endMessage(limit);
   }
 

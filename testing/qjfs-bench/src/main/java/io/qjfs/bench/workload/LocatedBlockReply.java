@@ -7,6 +7,7 @@ import io.qjfs.bench.driver.WrongAnswerException;
 import io.qjfs.protocol.wire.ProtoReader;
 import io.qjfs.storagesim.site.SiteModel;
 import java.util.Arrays;
+import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.LocatedBlockProto;
 
 /** Reusable decoder of a LocatedBlockProto. Offsets refer to the reader's array. */
 final class LocatedBlockReply {
@@ -20,6 +21,10 @@ final class LocatedBlockReply {
   private final int[] locationOffsets = new int[2 * nodeIndexes.length];
 
   int locationCount;
+
+  /** The start of a group's block indexes, one for each location, or -1. */
+  int indexesOffset;
+
   long blockId;
   long generationStamp;
   long length;
@@ -31,6 +36,7 @@ final class LocatedBlockReply {
   void readMessage(ProtoReader reader) {
     locationCount = 0;
     blockId = -1;
+    indexesOffset = -1;
     generationStamp = -1;
     length = 0;
     fileOffset = -1;
@@ -43,6 +49,12 @@ final class LocatedBlockReply {
         case (2 << 3) | VARINT -> fileOffset = reader.readVarint();
         case (3 << 3) | LENGTH_DELIMITED -> readLocation(reader);
         case (4 << 3) | VARINT -> corrupt = reader.readBoolean();
+        case (LocatedBlockProto.BLOCKINDICES_FIELD_NUMBER << 3) | LENGTH_DELIMITED -> {
+          int indexCount = reader.readLength();
+          ReplyChecker.checkValue("blockIndexCount", locationCount, indexCount);
+          indexesOffset = reader.getPosition();
+          reader.skipBytes(indexCount);
+        }
         default -> reader.skipField(tag);
       }
     }

@@ -2,6 +2,7 @@ package io.qjfs.bench.workload;
 
 import io.netty.buffer.ByteBuf;
 import io.qjfs.protocol.wire.ProtoWriter;
+import io.qjfs.storagesim.site.InternalBlocks;
 import io.qjfs.storagesim.site.SiteInode;
 import io.qjfs.storagesim.site.SiteModel;
 import java.util.Arrays;
@@ -69,7 +70,9 @@ final class ModelInode implements ExpectedInode {
   @Override
   public int getPermission() {
     if (generated) {
-      return inode.getPermission() | (inode.hasAcl() ? FileStatusReply.ACL_BIT : 0);
+      return inode.getPermission()
+          | (inode.hasAcl() ? FileStatusReply.ACL_BIT : 0)
+          | (isStriped() ? FileStatusReply.ERASURE_CODED_BIT : 0);
     }
     return isDirectory() || inode.hasAcl() ? UNKNOWN : getWrittenPermission();
   }
@@ -80,7 +83,20 @@ final class ModelInode implements ExpectedInode {
   }
 
   @Override
+  public boolean isStriped() {
+    return generated && inode.isStriped();
+  }
+
+  @Override
+  public long getBlockCapacity() {
+    return generated ? inode.getBlockCapacity() : SiteModel.BLOCK_SIZE;
+  }
+
+  @Override
   public int getReplication() {
+    if (isStriped()) {
+      return 1;
+    }
     return generated || isDirectory() ? inode.getReplication() : SiteModel.REPLICATION;
   }
 
@@ -112,6 +128,9 @@ final class ModelInode implements ExpectedInode {
 
   @Override
   public long getBlockId(int blockIndex) {
+    if (isStriped()) {
+      return InternalBlocks.composeId(inode.getBlockId(blockIndex), 0);
+    }
     return generated ? inode.getBlockId(blockIndex) : UNKNOWN;
   }
 
@@ -131,6 +150,9 @@ final class ModelInode implements ExpectedInode {
 
   @Override
   public int getMinimumLocationCount() {
+    if (isStriped()) {
+      return namespace.isFullyReported() ? SiteModel.STRIPE_LAYOUT.getTotalUnits() : 1;
+    }
     return namespace.isFullyReported() ? getReplication() : 1;
   }
 }

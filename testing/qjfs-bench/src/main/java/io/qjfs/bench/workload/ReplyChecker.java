@@ -7,6 +7,7 @@ import static io.qjfs.storagesim.site.SiteModel.REPLICATION;
 
 import io.qjfs.bench.driver.WrongAnswerException;
 import io.qjfs.protocol.wire.ProtoReader;
+import io.qjfs.storagesim.site.InternalBlocks;
 import io.qjfs.storagesim.site.SiteInode;
 import io.qjfs.storagesim.site.SiteModel;
 import java.util.Arrays;
@@ -149,7 +150,12 @@ final class ReplyChecker {
     }
     checkValue("fileLength", expectedLength, length);
     checkValue("underConstruction", 0, underConstruction);
-    checkValue("blockCount", Math.min(expectedBlockCount, PREFETCH_BLOCK_COUNT), blockCount);
+    checkValue(
+        "blockCount",
+        Math.min(
+            expectedBlockCount,
+            Math.ceilDiv(PREFETCH_BLOCK_COUNT * BLOCK_SIZE, expected.getBlockCapacity())),
+        blockCount);
     checkValue("lastBlockCount", Math.min(expectedBlockCount, 1), lastBlockCount);
   }
 
@@ -163,7 +169,7 @@ final class ReplyChecker {
 
   private void checkBlock(
       ProtoReader reply, ExpectedInode expected, long fileLength, int blockIndex) {
-    long offset = blockIndex * BLOCK_SIZE;
+    long offset = blockIndex * expected.getBlockCapacity();
     if (offset >= fileLength) {
       throw new WrongAnswerException("blockCount", blockIndex, "more");
     }
@@ -171,9 +177,14 @@ final class ReplyChecker {
     checkValue("blockId", expected.getBlockId(blockIndex), block.blockId);
     checkValue("generationStamp", expected.getGenerationStamp(blockIndex), block.generationStamp);
     checkValue("blockOffset", offset, block.fileOffset);
-    checkValue("blockLength", Math.min(BLOCK_SIZE, fileLength - offset), block.length);
+    checkValue(
+        "blockLength", Math.min(expected.getBlockCapacity(), fileLength - offset), block.length);
     checkValue("corrupt", 0, block.corrupt ? 1 : 0);
     expected.getReplicaNodes(blockIndex, expectedNodes);
+    if (expected.isStriped()) {
+      checkGroupLocations(reply, expected.getMinimumLocationCount());
+      return;
+    }
     int replication = expected.getReplication();
     int unmatchedMask = 0;
     for (int index = 0; index < block.locationCount; index++) {
@@ -210,13 +221,45 @@ final class ReplyChecker {
     }
   }
 
+  /** Each location must have the internal block with its index, originally or by reconstruction. */
+  private void checkGroupLocations(ProtoReader reply, int minimumCount) {
+    int blockCount = InternalBlocks.countBlocks(block.length);
+    int affectedNodeCount = storageLoss.getAffectedNodeCount();
+    int intactCount = 0;
+    int locatedIndexes = 0;
+    for (int position = 0; position < blockCount; position++) {
+      intactCount += expectedNodes[position] >= affectedNodeCount ? 1 : 0;
+    }
+    checkValue("hasBlockIndexes", 1, block.indexesOffset < 0 ? 0 : 1);
+    for (int location = 0; location < block.locationCount; location++) {
+      int blockIndex = reply.getArray()[block.indexesOffset + location];
+      int position = InternalBlocks.getPosition(block.length, blockIndex);
+      int nodeIndex = block.nodeIndexes[location];
+      locatedIndexes |= 1 << blockIndex;
+      // During a storage loss, the simulator's answer may be newer than the server's.
+      if (position < 0
+          || (expectedNodes[position] != nodeIndex
+              && intactCount == blockCount
+              && !replicaNodesByBlock.apply(block.blockId + blockIndex).contains(nodeIndex))) {
+        throw new WrongAnswerException(
+            "location of block " + (block.blockId + blockIndex), "a holder", nodeIndex);
+      }
+    }
+    int expectedCount = Math.min(minimumCount, intactCount);
+    if (Integer.bitCount(locatedIndexes) < expectedCount) {
+      throw new WrongAnswerException(
+          "located blocks of group " + block.blockId,
+          expectedCount,
+          Integer.bitCount(locatedIndexes));
+    }
+  }
+
   /** A location other than the original ones is correct if the block was re-replicated to it. */
   private boolean areReplicasStored(int locationMask) {
     Set<Integer> nodes = replicaNodesByBlock.apply(block.blockId);
     return IntStream.range(0, block.locationCount)
-        .allMatch(
-            index ->
-                (locationMask & (1 << index)) == 0 || nodes.contains(block.nodeIndexes[index]));
+        .allMatch(index ->
+            (locationMask & (1 << index)) == 0 || nodes.contains(block.nodeIndexes[index]));
   }
 
   /** Checks the page that starts at {@code firstPosition}, and returns the position after it. */

@@ -74,7 +74,8 @@ final class FileWriterClient {
     }
   }
 
-  static MessageLite.Builder buildCreateRequest(String path, String clientName, int replication) {
+  static CreateRequestProto.Builder buildCreateRequest(
+      String path, String clientName, int replication) {
     return CreateRequestProto.newBuilder()
         .setSrc(path)
         .setClientName(clientName)

@@ -43,6 +43,9 @@ public final class NamespaceWorkload implements Workload {
   final RetryLimits retryLimits;
   final boolean hasStandbyReads;
 
+  /** False for a cluster that is being upgraded, which refuses the newest features. */
+  final boolean hasLatestLevel;
+
   /** Not in every seed, because snapshots disable the compaction of replayed edits. */
   final boolean hasSnapshots;
 
@@ -53,6 +56,7 @@ public final class NamespaceWorkload implements Workload {
   private final Map<NamespaceNode, PipelineServer> servers = new HashMap<>();
   private final Map<String, SimulatedStorageNode> storageNodes = new TreeMap<>();
   private final List<FileWriterClient> fileWriters = new ArrayList<>();
+  private @Nullable StripedWriterClient stripedWriter;
   private boolean hasStorageFaults = true;
   private boolean loadRunning = true;
   private int runningClientCount;
@@ -64,9 +68,10 @@ public final class NamespaceWorkload implements Workload {
     this.world = cluster.getWorld();
     this.invariants = invariants;
     hasStandbyReads = world.drawBoolean(0.5);
-    hasSnapshots = world.drawBoolean(0.4);
+    hasLatestLevel = world.drawBoolean(0.75);
+    hasSnapshots = hasLatestLevel && world.drawBoolean(0.55);
     checkpoints =
-        new CheckpointStore<>(cluster, hasSnapshots ? UPGRADED_CHECKPOINT : EMPTY_CHECKPOINT);
+        new CheckpointStore<>(cluster, hasLatestLevel ? UPGRADED_CHECKPOINT : EMPTY_CHECKPOINT);
     cluster.addObserver(tailedBatches);
     retryLimits =
         new RetryLimits(
@@ -92,6 +97,10 @@ public final class NamespaceWorkload implements Workload {
       workload.runClient(workload.fileWriters.getLast()::sendNextChange);
     }
     workload.runClient(new FeatureClient(workload)::sendNextCall);
+    if (workload.hasLatestLevel) {
+      workload.stripedWriter = new StripedWriterClient(workload);
+      workload.runClient(workload.stripedWriter::sendNextChange);
+    }
     return workload;
   }
 
@@ -119,11 +128,10 @@ public final class NamespaceWorkload implements Workload {
       world.schedule(
           world.getRandom().nextLong(maxCallIntervalNanos),
           () ->
-              operation.accept(
-                  () -> {
-                    runningClientCount--;
-                    runClient(operation);
-                  }));
+              operation.accept(() -> {
+                runningClientCount--;
+                runClient(operation);
+              }));
     }
   }
 
@@ -133,7 +141,8 @@ public final class NamespaceWorkload implements Workload {
 
   void checkReply(int changeIndex, Reply reply) {
     // Each other client may have had one earlier change in flight.
-    int laterChangeCount = startedChangeCount - changeIndex + DIRECTORY_COUNT + FILE_WRITER_COUNT;
+    int laterChangeCount =
+        startedChangeCount - changeIndex + DIRECTORY_COUNT + FILE_WRITER_COUNT + 1;
     invariants
         .exactlyOnce()
         .checkReply(
@@ -148,6 +157,10 @@ public final class NamespaceWorkload implements Workload {
 
   SimulatedStorageNode getStorageNode(DatanodeInfoProto location) {
     return Objects.requireNonNull(storageNodes.get(location.getId().getDatanodeUuid()));
+  }
+
+  SimulatedStorageNode drawStorageNode() {
+    return world.drawElement(List.copyOf(storageNodes.values()));
   }
 
   /** Stores a replica on each target of a new block, and returns the block with its length. */
@@ -201,16 +214,14 @@ public final class NamespaceWorkload implements Workload {
         });
     JournalId journalId = source.getJournalId();
     Objects.requireNonNull(servers.get(source))
-        .writeCopy(
-            copy ->
-                loader.execute(
-                    () -> {
-                      if (!servers.containsKey(node)) {
-                        world.countPath("copy.completed");
-                        node.setCheckpointJournalId(journalId);
-                        startServer(node, process, copy);
-                      }
-                    }));
+        .writeCopy(copy ->
+            loader.execute(() -> {
+              if (!servers.containsKey(node)) {
+                world.countPath("copy.completed");
+                node.setCheckpointJournalId(journalId);
+                startServer(node, process, copy);
+              }
+            }));
   }
 
   private void startServer(NamespaceNode node, SimulatedProcess process, @Nullable StateCopy copy) {
@@ -246,6 +257,6 @@ public final class NamespaceWorkload implements Workload {
         return defect;
       }
     }
-    return null;
+    return stripedWriter == null ? null : stripedWriter.findRedundancyDefect();
   }
 }

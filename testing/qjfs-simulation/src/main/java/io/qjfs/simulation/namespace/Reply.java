@@ -25,7 +25,10 @@ record Reply(ByteString response, @Nullable RemoteError error) {
   /** Returns whether the error is one that a correct cluster may return for a valid change. */
   boolean isPermittedFailure() {
     return isOutcomeUnknown()
-        || (error != null && error.getMessage().startsWith("No storage node"));
+        || (error != null
+            && error
+                .getMessage()
+                .matches("(?s)(No storage node|Only \\d+ storage nodes) can take .*"));
   }
 
   <T> T parseResponse(Parser<T> parser) {

@@ -1,16 +1,21 @@
 package io.qjfs.simulation.namespace;
 
+import io.qjfs.common.StripeLayout;
 import io.qjfs.simulation.cluster.NamespaceNode;
 import io.qjfs.simulation.environment.World;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.apache.hadoop.hdfs.protocol.proto.DatanodeProtocolProtos.BlockCommandProto;
 import org.apache.hadoop.hdfs.protocol.proto.DatanodeProtocolProtos.ReceivedDeletedBlockInfoProto;
+import org.apache.hadoop.hdfs.protocol.proto.ErasureCodingProtos.BlockECReconstructionInfoProto;
 import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.BlockProto;
 import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.DatanodeInfoProto;
 import org.apache.hadoop.hdfs.protocol.proto.HdfsServerProtos.NNHAStatusHeartbeatProto;
+import org.apache.hadoop.thirdparty.protobuf.ByteString;
 import org.jspecify.annotations.Nullable;
 
 /** Holds replicas, and chooses the active whose commands it obeys as Hadoop's DataNode does. */
@@ -96,6 +101,38 @@ final class SimulatedStorageNode {
               world.drawLogUniform(World.MILLISECOND, World.SECOND),
               () -> workload.getStorageNode(target).storeReplica(replica));
         }
+      }
+    }
+  }
+
+  /** The targets get the missing internal blocks in the order of their indexes. */
+  void reconstructBlocks(StorageSession sender, BlockECReconstructionInfoProto task) {
+    StripeLayout layout = StripedWriterClient.LAYOUT;
+    ByteString liveIndexes = task.getLiveBlockIndices();
+    long readableCount =
+        IntStream.range(0, liveIndexes.size())
+            .filter(source ->
+                workload
+                    .getStorageNode(task.getSourceDnInfos().getDatanodes(source))
+                    .replicas
+                    .containsKey(task.getBlock().getBlockId() + liveIndexes.byteAt(source)))
+            .map(liveIndexes::byteAt)
+            .distinct()
+            .count();
+    if (!sender.equals(activeSession) || readableCount < layout.dataUnits()) {
+      return;
+    }
+    String omittedIndexes =
+        liveIndexes.concat(task.getExcludeReconstructedIndices()).toStringUtf8();
+    Iterator<DatanodeInfoProto> targets = task.getTargetDnInfos().getDatanodesList().iterator();
+    for (int index = 0; index < layout.getTotalUnits() && targets.hasNext(); index++) {
+      if (omittedIndexes.indexOf(index) < 0) {
+        SimulatedStorageNode target = workload.getStorageNode(targets.next());
+        BlockProto block = StripedWriterClient.buildInternalBlock(task.getBlock(), index);
+        world.countPath("storage.internal_block_reconstructed");
+        world.schedule(
+            world.drawLogUniform(World.MILLISECOND, World.SECOND),
+            () -> target.storeReplica(block));
       }
     }
   }

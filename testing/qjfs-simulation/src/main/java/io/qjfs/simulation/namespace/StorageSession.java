@@ -180,6 +180,11 @@ final class StorageSession {
       DatanodeCommandProto command = queuedCommands.remove();
       if (command.hasBlkCmd()) {
         node.executeCommand(this, command.getBlkCmd());
+      } else if (command.hasBlkECReconstructionCmd()) {
+        command
+            .getBlkECReconstructionCmd()
+            .getBlockECReconstructioninfoList()
+            .forEach(task -> node.reconstructBlocks(this, task));
       } else if (command.getCmdType() == DatanodeCommandProto.Type.RegisterCommand) {
         registration = null;
       }

@@ -39,6 +39,7 @@ final class AgedBlocks implements SiteBlocks {
   private static final int PREFETCHED_SEGMENT_COUNT = 32;
   private static final int PREFETCHED_ENTRY_COUNT = 24;
 
+  private final FileTable files;
   private final SiteHistory history;
   private final boolean isImported;
   private final NodeRing ring;
@@ -59,6 +60,15 @@ final class AgedBlocks implements SiteBlocks {
   private final int[] listStarts;
 
   private final long[] listedEntries;
+
+  /**
+   * The offsets of the block groups. Their replicas are internal blocks, in the order of the index.
+   */
+  private final BitSet groupOffsets = new BitSet();
+
+  /** Like {@code listedEntries}: the index of an internal block plus 1, or 0. */
+  private final byte[] listedIndexCodes;
+
   private final int maximumEntriesPerPosition;
 
   AgedBlocks(
@@ -69,6 +79,7 @@ final class AgedBlocks implements SiteBlocks {
       SplittableRandom random) {
     isImported = age == SiteAge.IMPORTED;
     this.history = history;
+    this.files = files;
     ring = new NodeRing(topology);
     seed = random.nextLong();
     blockCount = files.getTotalBlockCount();
@@ -80,27 +91,31 @@ final class AgedBlocks implements SiteBlocks {
             : random.ints(files.getPeriodCount(), 0, ring.getSize()).toArray();
     entriesByOffset = new long[Objects.checkIndex(files.getPeriodBlockCount(), 1 << OFFSET_BITS)];
     firstReplicasByOffset = new int[entriesByOffset.length + 1];
-    readBlocks(files);
+    readBlocks();
 
     positionsByReplica = new int[firstReplicasByOffset[entriesByOffset.length]];
     listIndexesByReplica = new int[positionsByReplica.length];
     listedEntries = new long[positionsByReplica.length + PREFETCHED_ENTRY_COUNT + 1];
+    listedIndexCodes = new byte[groupOffsets.isEmpty() ? 0 : listedEntries.length];
     listStarts = new int[ring.getSize() * STORAGE_COUNT + 1];
     placeReplicas(random);
     maximumEntriesPerPosition =
         IntStream.range(0, ring.getSize()).map(this::getEntryCount).max().orElse(0);
   }
 
-  private void readBlocks(FileTable files) {
+  private void readBlocks() {
     FileTable.Row file = files.new Row();
     for (int fileIndex = 0; fileIndex < files.getPeriodFileCount(); fileIndex++) {
       file.selectFile(fileIndex);
       long wrapOffset = history.getFileWrapOffset(fileIndex);
       for (int blockIndex = 0; blockIndex < file.getBlockCount(); blockIndex++) {
         int offset = (int) file.getBlockRank(blockIndex);
-        entriesByOffset[offset] =
-            (wrapOffset << OFFSET_BITS | offset) << LENGTH_BITS | files.getBlockLength(offset);
-        firstReplicasByOffset[offset + 1] = file.getReplication();
+        entriesByOffset[offset] = (wrapOffset << OFFSET_BITS | offset) << LENGTH_BITS;
+        groupOffsets.set(offset, file.isStriped());
+        firstReplicasByOffset[offset + 1] =
+            file.isStriped()
+                ? InternalBlocks.countBlocks(files.getBlockLength(offset))
+                : file.getReplication();
       }
     }
     Arrays.parallelPrefix(firstReplicasByOffset, Integer::sum);
@@ -109,7 +124,11 @@ final class AgedBlocks implements SiteBlocks {
   private void placeReplicas(SplittableRandom random) {
     for (int offset = 0; offset < entriesByOffset.length; offset++) {
       int end = firstReplicasByOffset[offset + 1];
-      ring.choosePositions(positionsByReplica, firstReplicasByOffset[offset], end, random);
+      if (groupOffsets.get(offset)) {
+        ring.chooseGroupPositions(positionsByReplica, firstReplicasByOffset[offset], end, random);
+      } else {
+        ring.choosePositions(positionsByReplica, firstReplicasByOffset[offset], end, random);
+      }
       for (int replica = firstReplicasByOffset[offset]; replica < end; replica++) {
         listStarts[positionsByReplica[replica] * STORAGE_COUNT + getStorageIndex(offset)]++;
       }
@@ -122,7 +141,14 @@ final class AgedBlocks implements SiteBlocks {
         int index =
             --listStarts[positionsByReplica[replica] * STORAGE_COUNT + getStorageIndex(offset)];
         listIndexesByReplica[replica] = index;
-        listedEntries[index] = entriesByOffset[offset];
+        int length = files.getBlockLength(offset);
+        if (groupOffsets.get(offset)) {
+          int blockIndex =
+              InternalBlocks.getBlockIndex(length, replica - firstReplicasByOffset[offset]);
+          listedIndexCodes[index] = (byte) (blockIndex + 1);
+          length = InternalBlocks.getLength(length, blockIndex);
+        }
+        listedEntries[index] = entriesByOffset[offset] | length;
       }
     }
   }
@@ -134,7 +160,8 @@ final class AgedBlocks implements SiteBlocks {
   }
 
   @Override
-  public long findRank(long blockId) {
+  public long findRank(long replicaId) {
+    long blockId = InternalBlocks.getStoredId(replicaId);
     long slot =
         isImported
             ? Math.floorMod(blockId - FIRST_HDFS_BLOCK_ID, groupCount * GROUP_SLOT_COUNT)
@@ -146,7 +173,30 @@ final class AgedBlocks implements SiteBlocks {
 
   @Override
   public int getLength(long rank) {
-    return decodeLength(entriesByOffset[getOffset(rank)]);
+    return files.getBlockLength(rank);
+  }
+
+  @Override
+  public long getReplicaId(int nodeIndex, long rank) {
+    if (!groupOffsets.get(getOffset(rank))) {
+      return getBlockId(rank);
+    }
+    int[] nodeIndexes = new int[SiteModel.MAXIMUM_REPLICATION];
+    int replica =
+        IntStream.range(0, getReplicaNodes(rank, nodeIndexes))
+            .filter(index -> nodeIndexes[index] == nodeIndex)
+            .findFirst()
+            .orElseThrow();
+    return InternalBlocks.composeId(
+        getBlockId(rank), InternalBlocks.getBlockIndex(getLength(rank), replica));
+  }
+
+  @Override
+  public int getReplicaLength(long replicaId) {
+    int length = getLength(findRank(replicaId));
+    return replicaId < 0
+        ? InternalBlocks.getLength(length, InternalBlocks.extractIndex(replicaId))
+        : length;
   }
 
   @Override
@@ -342,6 +392,13 @@ final class AgedBlocks implements SiteBlocks {
         lengths[index] = decodeLength(entry);
         stamps[index] =
             hasOwnStamp(offset) ? computeOwnStamp(blockId, offset) : SiteModel.GENERATION_STAMP;
+      }
+      for (int index = 0; listedIndexCodes.length > 0 && index < runLength; index++) {
+        int indexCode = listedIndexCodes[listIndex + index];
+        if (indexCode != 0) {
+          blockIds[start + index] =
+              InternalBlocks.composeId(blockIds[start + index], indexCode - 1);
+        }
       }
     }
 

@@ -3,7 +3,9 @@ package io.qjfs.storagesim.site;
 import static io.qjfs.storagesim.site.SiteModel.BLOCK_SIZE;
 import static io.qjfs.storagesim.site.SiteModel.MAXIMUM_REPLICATION;
 import static io.qjfs.storagesim.site.SiteModel.REPLICATION;
+import static io.qjfs.storagesim.site.SiteModel.STRIPE_LAYOUT;
 
+import io.qjfs.common.StripeLayout;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.SplittableRandom;
@@ -29,8 +31,12 @@ final class FileTable {
   private static final int FIELD_BITS = 21;
   private static final int FIELD_MASK = (1 << FIELD_BITS) - 1;
 
-  private static final int REPLICATION_SHIFT = 56;
+  private static final int REPLICATION_SHIFT = 48;
 
+  /** One job in this many writes erasure-coded files. */
+  private static final int STRIPED_JOB_INTERVAL = 3;
+
+  private final boolean hasStripedFiles;
   private final long periodCount;
   private final int periodFileCount;
   private final long[] cumulativeLengths;
@@ -47,6 +53,7 @@ final class FileTable {
   private final long[] rows;
 
   FileTable(long approximateFileCount, SiteParameters parameters, SplittableRandom random) {
+    hasStripedFiles = parameters.age() == SiteAge.STRIPED;
     periodCount = Math.ceilDiv(approximateFileCount, MAXIMUM_PERIOD_FILE_COUNT);
     periodFileCount = (int) Math.ceilDiv(approximateFileCount, periodCount);
     cumulativeLengths = new long[periodFileCount + 1];
@@ -60,7 +67,8 @@ final class FileTable {
               : sampleLength((quantiles[file] + 0.5) / periodFileCount, random);
       cumulativeLengths[file + 1] = cumulativeLengths[file] + length;
       cumulativeBlockCounts[file + 1] =
-          cumulativeBlockCounts[file] + (int) Math.ceilDiv(length, BLOCK_SIZE);
+          cumulativeBlockCounts[file]
+              + (int) Math.ceilDiv(length, getBlockCapacity(isStriped(file)));
     }
 
     int[] creationTicks = new int[periodFileCount];
@@ -77,16 +85,33 @@ final class FileTable {
       long remainingLength = cumulativeLengths[file + 1] - cumulativeLengths[file];
       int firstBlock = Objects.checkIndex(cumulativeBlockCounts[file], FIELD_MASK);
       long firstRank = remainingLength > 0 ? ranksByBlock[firstBlock] : 0;
-      long replication = chooseReplication(quantiles[file], parameters);
-      cumulativeSpace[file + 1] = cumulativeSpace[file] + remainingLength * replication;
+      long replication =
+          isStriped(file)
+              ? STRIPE_LAYOUT.getCode()
+              : chooseReplication(quantiles[file], parameters);
+      // Full groups end with a full stripe, so the file's space is that of one long group.
+      cumulativeSpace[file + 1] =
+          cumulativeSpace[file]
+              + (isStriped(file)
+                  ? STRIPE_LAYOUT.computeSpaceConsumed(remainingLength)
+                  : remainingLength * replication);
+      long capacity = getBlockCapacity(isStriped(file));
       rows[2 * file] = remainingLength | replication << REPLICATION_SHIFT;
       rows[2 * file + 1] =
           creationRanks[file] | firstRank << FIELD_BITS | (long) firstBlock << (2 * FIELD_BITS);
       for (int block = cumulativeBlockCounts[file]; remainingLength > 0; block++) {
-        lengthsByRank[ranksByBlock[block]] = (int) Math.min(remainingLength, BLOCK_SIZE);
-        remainingLength -= BLOCK_SIZE;
+        lengthsByRank[ranksByBlock[block]] = (int) Math.min(remainingLength, capacity);
+        remainingLength -= capacity;
       }
     }
+  }
+
+  private boolean isStriped(int fileInPeriod) {
+    return hasStripedFiles && SiteHistory.getJob(fileInPeriod) % STRIPED_JOB_INTERVAL == 0;
+  }
+
+  private static long getBlockCapacity(boolean isStriped) {
+    return isStriped ? BLOCK_SIZE * STRIPE_LAYOUT.dataUnits() : BLOCK_SIZE;
   }
 
   long getFileCount() {
@@ -141,12 +166,21 @@ final class FileTable {
       return lengthAndReplication & ((1L << REPLICATION_SHIFT) - 1);
     }
 
+    /** Returns the code of the layout for a striped file. */
     int getReplication() {
       return (int) (lengthAndReplication >>> REPLICATION_SHIFT);
     }
 
+    boolean isStriped() {
+      return StripeLayout.isStriped(getReplication());
+    }
+
+    long getBlockCapacity() {
+      return FileTable.getBlockCapacity(isStriped());
+    }
+
     int getBlockCount() {
-      return (int) Math.ceilDiv(getLength(), BLOCK_SIZE);
+      return (int) Math.ceilDiv(getLength(), getBlockCapacity());
     }
 
     long getCreationRank() {

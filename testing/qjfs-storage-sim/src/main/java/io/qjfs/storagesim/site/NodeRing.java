@@ -62,6 +62,23 @@ record NodeRing(NodeTopology topology) {
     }
   }
 
+  /**
+   * Like {@link #choosePositions} for a block group. Each internal block has its own ninth of the
+   * ring and is in the first half of it, so a rack has at most three.
+   */
+  void chooseGroupPositions(int[] positions, int start, int end, SplittableRandom random) {
+    int size = getSize();
+    int sectorCount = SiteModel.STRIPE_LAYOUT.getTotalUnits();
+    int origin = random.nextInt(size);
+    int[] sectors = PseudoRandom.createPermutation(sectorCount, random);
+    for (int index = start; index < end; index++) {
+      int offset =
+          sectors[index - start] * size / sectorCount
+              + random.nextInt(Math.max(1, size / sectorCount / 2));
+      positions[index] = (origin + offset) % size;
+    }
+  }
+
   private boolean hasLargeNodes() {
     return topology.nodeCount() >= MINIMUM_NODE_COUNT_FOR_LARGE_NODES;
   }

@@ -13,6 +13,9 @@ public enum SiteAge {
   /** The aged site in three zones. Every block has replicas in two of them. */
   ZONED,
 
+  /** The aged site, on which a third of the jobs have written erasure-coded files. */
+  STRIPED,
+
   /** Dense IDs, uniform blocks, no access restrictions and sorted reports. */
   FRESH;
 

@@ -9,7 +9,7 @@ import java.util.BitSet;
 public sealed interface SiteBlocks permits AgedBlocks, FreshBlocks {
   long getBlockId(long rank);
 
-  /** Returns the rank of a block, or -1 if no generated block has the ID. */
+  /** Returns the rank of a block or of the group of an internal block, or -1 if there is none. */
   long findRank(long blockId);
 
   int getLength(long rank);
@@ -18,6 +18,16 @@ public sealed interface SiteBlocks permits AgedBlocks, FreshBlocks {
 
   /** Stores the nodes that hold a block in {@code nodeIndexes}, and returns their number. */
   int getReplicaNodes(long rank, int[] nodeIndexes);
+
+  /** Returns the ID of the node's replica, which for a group is that of an internal block. */
+  default long getReplicaId(int nodeIndex, long rank) {
+    return getBlockId(rank);
+  }
+
+  /** Returns the length of a replica or internal block. */
+  default int getReplicaLength(long replicaId) {
+    return getLength(findRank(replicaId));
+  }
 
   /** Returns the storage in which any node keeps the block. */
   int getStorageIndex(long rank);

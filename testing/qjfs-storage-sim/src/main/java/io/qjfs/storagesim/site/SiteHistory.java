@@ -33,6 +33,10 @@ record SiteHistory(long seed, int periodFileCount) {
   /** The inode IDs of about four hours. */
   private static final long INTERLEAVED_ID_COUNT = 1 << 26;
 
+  static int getJob(int fileInPeriod) {
+    return fileInPeriod >>> JOB_FILE_COUNT_BITS;
+  }
+
   /** Returns the end of the job that wrote a file. */
   long getJobMillis(long fileIndex) {
     int wrapOffset = getJobWrapOffset((int) (fileIndex % periodFileCount));
@@ -56,8 +60,7 @@ record SiteHistory(long seed, int periodFileCount) {
   }
 
   private int getJobWrapOffset(int fileInPeriod) {
-    return reduceHash(
-        computeHash(seed + 3, fileInPeriod >>> JOB_FILE_COUNT_BITS), TOTAL_WRAP_COUNT);
+    return reduceHash(computeHash(seed + 3, getJob(fileInPeriod)), TOTAL_WRAP_COUNT);
   }
 
   private long getWrapStartMillis(long fileIndex, int wrapOffset) {

@@ -288,9 +288,20 @@ public final class SiteInode {
     return isDirectory() ? 0 : file.getBlockCount();
   }
 
-  /** Returns 0 for a directory. */
+  /**
+   * Returns 0 for a directory, and the code of {@link SiteModel#STRIPE_LAYOUT} for a striped file.
+   */
   public int getReplication() {
     return isDirectory() ? 0 : file.getReplication();
+  }
+
+  public boolean isStriped() {
+    return !isDirectory() && file.isStriped();
+  }
+
+  /** Returns the file bytes in a full block or block group. */
+  public long getBlockCapacity() {
+    return isDirectory() ? BLOCK_SIZE : file.getBlockCapacity();
   }
 
   /** Returns the argument for the methods of {@link SiteBlocks}. */
@@ -307,7 +318,7 @@ public final class SiteInode {
   }
 
   public long getBlockLength(int blockIndex) {
-    return Math.min(BLOCK_SIZE, getLength() - blockIndex * BLOCK_SIZE);
+    return Math.min(getBlockCapacity(), getLength() - blockIndex * getBlockCapacity());
   }
 
   public int getChildCount() {

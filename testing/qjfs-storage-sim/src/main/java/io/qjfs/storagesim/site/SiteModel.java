@@ -1,5 +1,6 @@
 package io.qjfs.storagesim.site;
 
+import io.qjfs.common.StripeLayout;
 import java.util.List;
 import java.util.Locale;
 import java.util.SplittableRandom;
@@ -21,6 +22,9 @@ public final class SiteModel {
   public static final long BLOCK_SIZE = 128L << 20;
   public static final int REPLICATION = 3;
   public static final int MAXIMUM_REPLICATION = 10;
+
+  /** The layout of the striped site's erasure-coded files. */
+  public static final StripeLayout STRIPE_LAYOUT = StripeLayout.RS_6_3;
 
   /** The stamp of a block that was never appended to or recovered. */
   public static final long GENERATION_STAMP = 1001;

@@ -28,18 +28,29 @@ public record SiteParameters(
           "Generated blocks need at least %d storage nodes: nodeCount=%d"
               .formatted(SiteModel.REPLICATION, nodeCount));
     }
+    if (!emptyFiles
+        && age == SiteAge.STRIPED
+        && nodeCount < SiteModel.STRIPE_LAYOUT.getTotalUnits()) {
+      throw new IllegalArgumentException(
+          "Generated block groups need at least %d storage nodes: nodeCount=%d"
+              .formatted(SiteModel.STRIPE_LAYOUT.getTotalUnits(), nodeCount));
+    }
   }
 
   /** Parameters with the default node count and files that have blocks. */
   public SiteParameters(double scale, long seed, SiteAge age) {
-    this(scale, seed, getDefaultNodeCount(scale), false, age);
+    this(scale, seed, getDefaultNodeCount(scale, age), false, age);
   }
 
   public boolean isAged() {
     return age != SiteAge.FRESH;
   }
 
-  public static int getDefaultNodeCount(double scale) {
-    return (int) Math.max(MINIMUM_DEFAULT_NODE_COUNT, Math.round(SITE_NODE_COUNT * scale));
+  public static int getDefaultNodeCount(double scale, SiteAge age) {
+    int minimumCount =
+        age == SiteAge.STRIPED
+            ? SiteModel.STRIPE_LAYOUT.getTotalUnits()
+            : MINIMUM_DEFAULT_NODE_COUNT;
+    return (int) Math.max(minimumCount, Math.round(SITE_NODE_COUNT * scale));
   }
 }

@@ -170,6 +170,33 @@ class SiteModelTest {
         .isEqualTo(ranks.length);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {9, 12, 30, 35, 101, 4000})
+  void stripesAThirdOfTheDataSoThatGroupsSurviveTheLossOfARack(int nodeCount) {
+    var model = new SiteModel(new SiteParameters(0.0003, 1, nodeCount, false, SiteAge.STRIPED));
+    SiteInode inode = model.newInode();
+    long stripedBytes = 0;
+    long spaceConsumed = 0;
+    for (long index = model.getDirectoryCount(); index < model.getInodeCount(); index++) {
+      stripedBytes += inode.selectInode(index).isStriped() ? inode.getLength() : 0;
+      for (int block = 0; block < inode.getBlockCount(); block++) {
+        long rank = inode.getBlockRank(block);
+        int[] countsByRack = new int[nodeCount];
+        for (int node : getNodes(model, rank)) {
+          spaceConsumed +=
+              model.getBlocks().getReplicaLength(model.getBlocks().getReplicaId(node, rank));
+          if (inode.isStriped()) {
+            assertThat(++countsByRack[model.getTopology().getRackIndex(node)])
+                .isLessThanOrEqualTo(3);
+          }
+        }
+      }
+    }
+    SiteInode.Summary totals = model.newInode().getSummary();
+    assertThat((double) stripedBytes / totals.length()).isCloseTo(1.0 / 3, within(0.05));
+    assertThat(spaceConsumed).isEqualTo(totals.spaceConsumed());
+  }
+
   @Test
   void givesATenthOfTheAgedNodesAMillionReplicas() {
     assertThat(
@@ -222,6 +249,9 @@ class SiteModelTest {
   @ValueSource(ints = {3, 4, 9, 30, 35, 40, 101, 4000})
   void listsEachNodesReplicas(int nodeCount) {
     for (SiteAge age : SiteAge.values()) {
+      if (age == SiteAge.STRIPED && nodeCount < SiteModel.STRIPE_LAYOUT.getTotalUnits()) {
+        continue;
+      }
       // The larger scale has two periods of files.
       double scale = nodeCount == 40 ? 0.0004 : 0.00002;
       var model = new SiteModel(new SiteParameters(scale, nodeCount, nodeCount, false, age));
@@ -263,10 +293,11 @@ class SiteModelTest {
         for (int index = 0; index < count; index++) {
           long rank = blocks.findRank(ids[index]);
           actualRanks.add(rank);
+          assertThat(ids[index]).isEqualTo(blocks.getReplicaId(node, rank));
           assertThat(new long[] {lengths[index], stamps[index], storage})
               .isEqualTo(
                   new long[] {
-                    blocks.getLength(rank),
+                    blocks.getReplicaLength(ids[index]),
                     blocks.getGenerationStamp(rank),
                     blocks.getStorageIndex(rank)
                   });

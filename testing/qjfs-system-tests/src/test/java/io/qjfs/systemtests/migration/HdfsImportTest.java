@@ -25,8 +25,11 @@ import org.apache.hadoop.fs.SafeModeAction;
 import org.apache.hadoop.fs.permission.AclEntry;
 import org.apache.hadoop.fs.permission.FsPermission;
 import org.apache.hadoop.hdfs.DistributedFileSystem;
+import org.apache.hadoop.hdfs.protocol.ErasureCodingPolicy;
+import org.apache.hadoop.hdfs.protocol.ErasureCodingPolicyInfo;
 import org.apache.hadoop.hdfs.protocol.HdfsFileStatus;
 import org.apache.hadoop.hdfs.protocol.LocatedBlocks;
+import org.apache.hadoop.io.erasurecode.ECSchema;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.CleanupMode;
@@ -61,6 +64,10 @@ class HdfsImportTest {
     try (LocalCluster cluster = importCluster("first", NODE_COUNT);
         DistributedFileSystem fileSystem = cluster.openFileSystem()) {
       assertThat(describeTree(fileSystem)).isEqualTo(originalTree);
+      assertThat(fileSystem.getAllErasureCodingPolicies())
+          .filteredOn(ErasureCodingPolicyInfo::isEnabled)
+          .extracting(info -> info.getPolicy().getName())
+          .containsExactly("RS-2-1-64k", "RS-6-3-1024k", "XOR-2-1-1024k");
       firstNewBlockId = changeNamespace(fileSystem);
       try (var output = fileSystem.append(APPENDED_FILE)) {
         output.write(1);
@@ -79,6 +86,7 @@ class HdfsImportTest {
     try (LocalCluster cluster = importCluster("second", NODE_COUNT);
         DistributedFileSystem fileSystem = cluster.openFileSystem()) {
       long deletedBlockId = getFirstBlockId(fileSystem, DELETED_FILE);
+      long deletedGroupId = getFirstBlockId(fileSystem, new Path("/cold/large"));
       long shrunkBlockId = getFirstBlockId(fileSystem, SHRUNK_FILE);
       assertThat(changeNamespace(fileSystem)).isNotEqualTo(firstNewBlockId);
       Polling.waitUntil("the recovery", TIMEOUT, () -> fileSystem.recoverLease(OPEN_FILE));
@@ -90,7 +98,10 @@ class HdfsImportTest {
       Polling.waitUntil(
           "the deletions",
           TIMEOUT,
-          () -> countReplicas(deletedBlockId) == 0 && countReplicas(shrunkBlockId) == 1);
+          () ->
+              countReplicas(deletedBlockId) == 0
+                  && countReplicas(deletedGroupId) == 0
+                  && countReplicas(shrunkBlockId) == 1);
       assertThat(finalizeImport(cluster)).contains("No import is pending");
     }
   }
@@ -187,6 +198,19 @@ class HdfsImportTest {
     try (var output = fileSystem.append(joined)) {
       output.write(7);
     }
+    fileSystem.enableErasureCodingPolicy("XOR-2-1-1024k");
+    fileSystem.mkdirs(new Path("/cold/hot"));
+    fileSystem.setErasureCodingPolicy(new Path("/cold"), "XOR-2-1-1024k");
+    fileSystem.setErasureCodingPolicy(new Path("/cold/hot"), "replication");
+    for (String name : List.of("large", "hot/replicated")) {
+      writeFile(fileSystem, new Path("/cold", name), 3 * ApacheHdfs.BLOCK_BYTES + 5);
+    }
+    writeFile(fileSystem, new Path("/cold/small"), 9);
+    var policy = new ErasureCodingPolicy(new ECSchema("rs", 2, 1), 65_536);
+    fileSystem.addErasureCodingPolicies(new ErasureCodingPolicy[] {policy});
+    fileSystem.enableErasureCodingPolicy(policy.getName());
+    fileSystem.setErasureCodingPolicy(new Path("/cold"), policy.getName());
+    writeFile(fileSystem, new Path("/cold/user-defined"), 200_000);
     writeOpenFile(fileSystem);
   }
 
@@ -199,6 +223,7 @@ class HdfsImportTest {
   /** Returns the ID of a new block. */
   private static long changeNamespace(DistributedFileSystem fileSystem) throws IOException {
     fileSystem.delete(DELETED_FILE, false);
+    fileSystem.delete(new Path("/cold/large"), false);
     fileSystem.setReplication(SHRUNK_FILE, (short) 1);
     writeFile(fileSystem, NEW_FILE, 100);
     return getFirstBlockId(fileSystem, NEW_FILE);
@@ -243,6 +268,7 @@ class HdfsImportTest {
       List<Object> details =
           new ArrayList<>(List.of(status, ((HdfsFileStatus) status).getFileId()));
       details.add(fileSystem.getAclStatus(path));
+      details.add(fileSystem.getErasureCodingPolicy(path));
       details.add(fileSystem.getContentSummary(path).toString(true));
       new TreeMap<>(fileSystem.getXAttrs(path))
           .forEach((name, value) -> details.add(name + Arrays.toString(value)));
@@ -275,7 +301,7 @@ class HdfsImportTest {
     return IntStream.range(0, NODE_COUNT)
         .mapToObj(index -> directory.resolve("data" + index).toFile())
         .flatMap(HdfsImportTest::listFiles)
-        .filter(file -> file.getFileName().toString().matches("blk_\\d+"))
+        .filter(file -> file.getFileName().toString().matches("blk_-?\\d+"))
         .sorted()
         .toList();
   }

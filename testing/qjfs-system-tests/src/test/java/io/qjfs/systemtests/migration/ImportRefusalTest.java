@@ -19,6 +19,8 @@ import org.apache.hadoop.fs.SafeModeAction;
 import org.apache.hadoop.fs.StorageType;
 import org.apache.hadoop.hdfs.DistributedFileSystem;
 import org.apache.hadoop.hdfs.protocol.CachePoolInfo;
+import org.apache.hadoop.hdfs.protocol.ErasureCodingPolicy;
+import org.apache.hadoop.io.erasurecode.ECSchema;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -60,7 +62,10 @@ class ImportRefusalTest {
       fileSystem.allowSnapshot(new Path("/data/snapshots"));
       fileSystem.createSnapshot(new Path("/data/snapshots"));
       fileSystem.rename(new Path("/data/snapshots/gone"), new Path("/data/moved"));
-      fileSystem.setErasureCodingPolicy(new Path("/data/striped"), "RS-6-3-1024k");
+      var policy = new ErasureCodingPolicy(new ECSchema("rs", 4, 2), 3072);
+      fileSystem.addErasureCodingPolicies(new ErasureCodingPolicy[] {policy});
+      fileSystem.enableErasureCodingPolicy(policy.getName());
+      fileSystem.setErasureCodingPolicy(new Path("/data/striped"), policy.getName());
       fileSystem.create(new Path("/data/striped/file")).close();
       fileSystem.createEncryptionZone(new Path("/data/zone"), "key");
       fileSystem.setStoragePolicy(new Path("/data/cold"), "COLD");
@@ -78,19 +83,18 @@ class ImportRefusalTest {
     assertThat(dryRun.exitCode()).isEqualTo(3);
     assertThat(realRun.exitCode()).isEqualTo(1);
     assertThat(List.of(dryRun.output(), realRun.errorOutput()))
-        .allSatisfy(
-            text ->
-                assertThat(text.replaceAll("\\s+", " "))
-                    .contains(
-                        "allow snapshots: 1 /data/snapshots",
-                        "erasure coding policy: 1 /data/striped",
-                        "Files with erasure coding: 1 /data/striped/file",
-                        "Encryption zones: 1 /data/zone",
-                        "other than HOT: 1 /data/cold",
-                        "Quotas by storage type: 1 /data/ssd",
-                        "255 bytes: 1 /data/nnn",
-                        "Cache pools: 1 pool1",
-                        "OP_MKDIR at txid"));
+        .allSatisfy(text ->
+            assertThat(text.replaceAll("\\s+", " "))
+                .contains(
+                    "allow snapshots: 1 /data/snapshots",
+                    "cell size, codec or option: 2 /data/striped",
+                    "/data/striped/file",
+                    "Encryption zones: 1 /data/zone",
+                    "other than HOT: 1 /data/cold",
+                    "Quotas by storage type: 1 /data/ssd",
+                    "255 bytes: 1 /data/nnn",
+                    "Cache pools: 1 pool1",
+                    "OP_MKDIR at txid"));
     assertThat(directory.resolve("ns1")).isEmptyDirectory();
     assertThat(directory.resolve("jn1")).doesNotExist();
   }
