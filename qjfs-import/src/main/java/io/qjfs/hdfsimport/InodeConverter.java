@@ -126,11 +126,14 @@ final class InodeConverter {
     }
     List<StoredFile.Block> blocks =
         file.getBlocksList().stream()
-            .map(block ->
-                new StoredFile.Block(
-                    layout == null ? block.getBlockId() : InternalIds.getRowId(block.getBlockId()),
-                    block.getGenStamp(),
-                    block.getNumBytes()))
+            .map(
+                block ->
+                    new StoredFile.Block(
+                        layout == null
+                            ? block.getBlockId()
+                            : InternalIds.getRowId(block.getBlockId()),
+                        block.getGenStamp(),
+                        block.getNumBytes()))
             .toList();
     if (layout != null
         && blocks.stream().anyMatch(block -> block.blockId() >= FIRST_HDFS_BLOCK_ID)) {

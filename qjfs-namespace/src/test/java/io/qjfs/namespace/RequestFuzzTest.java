@@ -175,23 +175,24 @@ class RequestFuzzTest {
           }
           prepared.prepareChange(change, false);
           String description = "seed=%d, step=%d, method=%s".formatted(seed, step, method);
-          pendingCommits.add(() -> {
-            assertThat(
-                    formatResult(
-                        prepared, caller, change, () -> prepared.commitChange(method, change)))
-                .as(description)
-                .isEqualTo(
-                    formatResult(
-                        reference,
-                        caller,
-                        change,
-                        () ->
-                            reference.commitChange(
-                                method,
-                                ((ChangeMethod) reference.findMethod(method))
-                                    .parse(caller, request))));
-            assertThat(prepared.getDigest()).as(description).isEqualTo(reference.getDigest());
-          });
+          pendingCommits.add(
+              () -> {
+                assertThat(
+                        formatResult(
+                            prepared, caller, change, () -> prepared.commitChange(method, change)))
+                    .as(description)
+                    .isEqualTo(
+                        formatResult(
+                            reference,
+                            caller,
+                            change,
+                            () ->
+                                reference.commitChange(
+                                    method,
+                                    ((ChangeMethod) reference.findMethod(method))
+                                        .parse(caller, request))));
+                assertThat(prepared.getDigest()).as(description).isEqualTo(reference.getDigest());
+              });
           if (pendingCommits.size() > 10) {
             pendingCommits.remove().run();
           }

@@ -177,12 +177,14 @@ class StripedFileTest {
         () -> createFile("/disabled", 1, "ecPolicyName: 'XOR-2-1-1024k'"));
     assertThatThrownBy(() -> createFile("/small-blocks", 1, "ecPolicyName: 'RS-6-3-1024k'"))
         .hasMessageContaining("blockSize=2048");
-    assertThatThrownBy(() ->
-            namespace.callMethod(
-                ALICE,
-                "create",
-                formatCreate("/forged", 1, "")
-                    .replace("replication: 3", "replication: " + StripeLayout.RS_3_2.getCode())))
+    assertThatThrownBy(
+            () ->
+                namespace.callMethod(
+                    ALICE,
+                    "create",
+                    formatCreate("/forged", 1, "")
+                        .replace(
+                            "replication: 3", "replication: " + StripeLayout.RS_3_2.getCode())))
         .hasMessageContaining("replication=");
   }
 
@@ -244,9 +246,10 @@ class StripedFileTest {
               "ecPolicyName: 'RS-3-2-1024k'",
               "create",
               formatCreate("/file", 1, "ecPolicyName: 'RS-6-3-1024k'"))
-          .forEach((method, request) ->
-              assertThatThrownBy(() -> upgrading.callMethod(ROOT, method, request))
-                  .hasMessageContaining("needs feature level 1"));
+          .forEach(
+              (method, request) ->
+                  assertThatThrownBy(() -> upgrading.callMethod(ROOT, method, request))
+                      .hasMessageContaining("needs feature level 1"));
     }
   }
 
@@ -392,8 +395,9 @@ class StripedFileTest {
     String request =
         "clientName: 'alice' oldBlock {%s} newBlock {%s} ".formatted(group, updated.getB());
 
-    assertThatThrownBy(() ->
-            namespace.callMethod(ALICE, "updatePipeline", request + formatNodes(2, 1, 3, 4, 5)))
+    assertThatThrownBy(
+            () ->
+                namespace.callMethod(ALICE, "updatePipeline", request + formatNodes(2, 1, 3, 4, 5)))
         .hasMessageContaining("newNodes[0]");
     namespace.callMethod(ALICE, "updatePipeline", request + formatNodes(1, 0, 3, 4, 5));
     var file = new Inode();
@@ -420,9 +424,10 @@ class StripedFileTest {
   /** Number 0 is the client's placeholder. */
   private static String formatNodes(int... numbers) {
     return IntStream.of(numbers)
-        .mapToObj(number ->
-            "newNodes { ipAddr: '' hostName: '' datanodeUuid: 'node%d' xferPort: %d infoPort: 0 ipcPort: 0 }"
-                .formatted(number, number))
+        .mapToObj(
+            number ->
+                "newNodes { ipAddr: '' hostName: '' datanodeUuid: 'node%d' xferPort: %d infoPort: 0 ipcPort: 0 }"
+                    .formatted(number, number))
         .collect(Collectors.joining(" "));
   }
 }

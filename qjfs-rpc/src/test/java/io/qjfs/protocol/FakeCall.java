@@ -9,11 +9,12 @@ import io.qjfs.protocol.wire.RemoteError;
 import org.apache.hadoop.thirdparty.protobuf.InvalidProtocolBufferException;
 import org.apache.hadoop.thirdparty.protobuf.Parser;
 
-/** A call on its own connection that records how it was completed. */
+/** A call, by default on its own connection, that records how it was completed. */
 public final class FakeCall implements RpcCall, RpcConnection {
   public Caller caller = Caller.createLocal("root");
   public int retryCount = -1;
   public boolean hasStateId;
+  public RpcConnection connection = this;
   public long clientIdHigh = 1;
   public long clientIdLow = 2;
   public boolean isWritable = true;
@@ -115,7 +116,7 @@ public final class FakeCall implements RpcCall, RpcConnection {
 
   @Override
   public RpcConnection getConnection() {
-    return this;
+    return connection;
   }
 
   @Override

@@ -158,10 +158,11 @@ public final class PolicyMethods {
         layouts.add(table.getPolicy(name).layout());
       }
     }
-    return CompletableFuture.supplyAsync(() ->
-        GetECTopologyResultForPoliciesResponseProto.newBuilder()
-            .setResponse(TopologyCheck.checkTopology(layouts, blocks.getNodeReports(true)))
-            .build()
-            .toByteArray());
+    return CompletableFuture.supplyAsync(
+        () ->
+            GetECTopologyResultForPoliciesResponseProto.newBuilder()
+                .setResponse(TopologyCheck.checkTopology(layouts, blocks.getNodeReports(true)))
+                .build()
+                .toByteArray());
   }
 }

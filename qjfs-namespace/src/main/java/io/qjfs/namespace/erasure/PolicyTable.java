@@ -126,11 +126,12 @@ public final class PolicyTable {
   public StoredRecord toRecord() {
     ByteBuffer value = ByteBuffer.allocate(policiesByName.size() * ENTRY_BYTES);
     listPolicies()
-        .forEach(policy ->
-            value
-                .put((byte) policy.id)
-                .put((byte) policy.state.getNumber())
-                .putChar((char) policy.layout.getCode()));
+        .forEach(
+            policy ->
+                value
+                    .put((byte) policy.id)
+                    .put((byte) policy.state.getNumber())
+                    .putChar((char) policy.layout.getCode()));
     return new StoredRecord(RecordType.SETTING, RECORD_KEY, value.array());
   }
 

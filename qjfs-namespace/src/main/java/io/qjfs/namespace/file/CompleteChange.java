@@ -75,12 +75,13 @@ final class CompleteChange extends BlockCommitChange {
 
   private void waitForReport(CallContext context, ClientBlock block) throws NotReadyException {
     if (replicaWaits.mayWaitForReplica(context, block.blockId())) {
-      throw new NotReadyException(callback -> {
-        blocks.notifyOnReport(block.blockId(), callback);
-        if (isReported(block)) {
-          callback.run();
-        }
-      });
+      throw new NotReadyException(
+          callback -> {
+            blocks.notifyOnReport(block.blockId(), callback);
+            if (isReported(block)) {
+              callback.run();
+            }
+          });
     }
   }
 

@@ -183,9 +183,10 @@ public final class WritePipelineMethods {
         block.blockId(),
         knowsAllNodes || nodeKeys.length >= existingKeys.length + request.getNumAdditionalNodes());
     Map<Long, byte[]> existingAddresses = new HashMap<>();
-    existingNodes.forEach(node ->
-        existingAddresses.put(
-            NodeKeys.computeKey(node.getId().getDatanodeUuid()), node.toByteArray()));
+    existingNodes.forEach(
+        node ->
+            existingAddresses.put(
+                NodeKeys.computeKey(node.getId().getDatanodeUuid()), node.toByteArray()));
     blocks.writeLocatedBlock(
         reply,
         GetAdditionalDatanodeResponseProto.BLOCK_FIELD_NUMBER,

@@ -58,8 +58,9 @@ final class FsckReport {
     }
     return (int)
         IntStream.range(0, health.holders().size())
-            .filter(position ->
-                List.of(states).contains(health.holders().get(position).getAdminState()))
+            .filter(
+                position ->
+                    List.of(states).contains(health.holders().get(position).getAdminState()))
             .map(health.indices()::get)
             .distinct()
             .count();
@@ -295,11 +296,12 @@ final class FsckReport {
 
   private List<String> formatHolders(FsckEntry file, FsckEntry.Block block, BlockHealth health) {
     return IntStream.range(0, health.holders().size())
-        .mapToObj(position ->
-            (health.indices().isEmpty()
-                    ? ""
-                    : "blk_" + file.getWireId(block, health.indices().get(position)) + ":")
-                + formatNode(health.holders().get(position)))
+        .mapToObj(
+            position ->
+                (health.indices().isEmpty()
+                        ? ""
+                        : "blk_" + file.getWireId(block, health.indices().get(position)) + ":")
+                    + formatNode(health.holders().get(position)))
         .toList();
   }
 

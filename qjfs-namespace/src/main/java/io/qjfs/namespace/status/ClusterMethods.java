@@ -182,17 +182,18 @@ public final class ClusterMethods {
       Function<List<NodeReport>, byte[]> responseEncoder)
       throws RemoteError {
     context.checkSuperuser(caller);
-    return CompletableFuture.supplyAsync(() -> {
-      List<NodeReport> reports = new ArrayList<>();
-      if (type != DatanodeReportTypeProto.DEAD) {
-        reports.addAll(blocks.getNodeReports(true));
-      }
-      if (type != DatanodeReportTypeProto.LIVE) {
-        reports.addAll(blocks.getNodeReports(false));
-      }
-      reports.removeIf(report -> !includesState(type, report.info().getAdminState()));
-      return responseEncoder.apply(reports);
-    });
+    return CompletableFuture.supplyAsync(
+        () -> {
+          List<NodeReport> reports = new ArrayList<>();
+          if (type != DatanodeReportTypeProto.DEAD) {
+            reports.addAll(blocks.getNodeReports(true));
+          }
+          if (type != DatanodeReportTypeProto.LIVE) {
+            reports.addAll(blocks.getNodeReports(false));
+          }
+          reports.removeIf(report -> !includesState(type, report.info().getAdminState()));
+          return responseEncoder.apply(reports);
+        });
   }
 
   private static boolean includesState(DatanodeReportTypeProto type, AdminState state) {

@@ -95,11 +95,12 @@ public final class RequestGenerator {
     Message.Builder result = message.toBuilder();
     message
         .getAllFields()
-        .forEach((field, value) -> {
-          if (value instanceof Message || random.nextInt(8) == 0) {
-            result.setField(field, mutateValue(field, value));
-          }
-        });
+        .forEach(
+            (field, value) -> {
+              if (value instanceof Message || random.nextInt(8) == 0) {
+                result.setField(field, mutateValue(field, value));
+              }
+            });
     return result.build();
   }
 

@@ -267,10 +267,13 @@ public final class RequestHandler implements RpcHandler, CallScheduler.Runner {
   }
 
   private void dispatchCall(ClientCall call, long nowNanos) {
-    if (!(role instanceof ServerRole.Active) && standbyReads.tryHandleCall(call)) {
-      return;
+    boolean isHandled =
+        role instanceof ServerRole.Active
+            ? standbyReads.tryRejectFormerReader(call.rpc())
+            : standbyReads.tryHandleCall(call);
+    if (!isHandled) {
+      dispatchByRole(call, nowNanos);
     }
-    dispatchByRole(call, nowNanos);
   }
 
   private void dispatchByRole(ClientCall call, long nowNanos) {

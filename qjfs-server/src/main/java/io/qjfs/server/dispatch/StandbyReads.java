@@ -5,10 +5,14 @@ import io.qjfs.namespace.call.ClientMethod;
 import io.qjfs.namespace.call.ReadMethod;
 import io.qjfs.namespace.request.NotReadyException;
 import io.qjfs.protocol.RpcCall;
+import io.qjfs.protocol.RpcConnection;
 import io.qjfs.protocol.wire.ErrorType;
 import io.qjfs.protocol.wire.RemoteError;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Set;
+import java.util.WeakHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
@@ -19,17 +23,25 @@ public final class StandbyReads {
   private final JournalLink journal;
   private final BooleanSupplier isReady;
   private final BooleanSupplier isDiverged;
+  private final BooleanSupplier hasReadyStandby;
+
+  /** The connections whose clients have chosen this server as their standby. */
+  private final Set<RpcConnection> readerConnections =
+      Collections.newSetFromMap(new WeakHashMap<>());
+
   private List<ClientCall> newReads = new ArrayList<>();
 
   public StandbyReads(
       Executor eventLoop,
       JournalLink journal,
       BooleanSupplier isReady,
-      BooleanSupplier isDiverged) {
+      BooleanSupplier isDiverged,
+      BooleanSupplier hasReadyStandby) {
     this.eventLoop = eventLoop;
     this.journal = journal;
     this.isReady = isReady;
     this.isDiverged = isDiverged;
+    this.hasReadyStandby = hasReadyStandby;
   }
 
   static boolean isStandbyRead(RpcCall rpc) {
@@ -40,6 +52,7 @@ public final class StandbyReads {
   boolean tryHandleCall(ClientCall call) {
     RpcCall rpc = call.rpc();
     if (isStandbyRead(rpc) && isReady.getAsBoolean()) {
+      readerConnections.add(rpc.getConnection());
       newReads.add(call);
       return true;
     }
@@ -60,6 +73,21 @@ public final class StandbyReads {
         new RemoteError(
             ErrorType.RETRY_ON_ACTIVE,
             "Only the active can answer this call: method=" + rpc.getMethod()));
+    return true;
+  }
+
+  /**
+   * Makes a client that chose this server before its promotion choose again, by rejecting one read
+   * per connection. Otherwise it would stay, and compete with the changes.
+   */
+  boolean tryRejectFormerReader(RpcCall rpc) {
+    if (!isStandbyRead(rpc)
+        || !hasReadyStandby.getAsBoolean()
+        || !readerConnections.remove(rpc.getConnection())) {
+      return false;
+    }
+    rpc.sendError(
+        new RemoteError(ErrorType.RETRIABLE, "This server has become active; read from a standby"));
     return true;
   }
 

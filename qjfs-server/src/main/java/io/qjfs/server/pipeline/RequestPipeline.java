@@ -59,6 +59,7 @@ public final class RequestPipeline implements JournalListener {
   private final AtomicInteger pendingProbeCount = new AtomicInteger();
   private final Sequencer sequencer;
   private volatile boolean isReadyForStandbyReads;
+  private volatile boolean hasReadyStandby;
 
   /** Confined to the journal executor. */
   private @Nullable ReplayGroup lastReplayGroup;
@@ -105,7 +106,12 @@ public final class RequestPipeline implements JournalListener {
         thread ->
             new CallExecutor(thread, state.getStore().newReader(), methods.newContext(), observer);
     var standbyReads =
-        new StandbyReads(eventLoop, journal, () -> isReadyForStandbyReads, state::isDiverged);
+        new StandbyReads(
+            eventLoop,
+            journal,
+            () -> isReadyForStandbyReads,
+            state::isDiverged,
+            () -> hasReadyStandby);
     RequestHandler handler =
         new RequestHandler(
             eventLoop,
@@ -187,6 +193,11 @@ public final class RequestPipeline implements JournalListener {
   /** While false, a standby sends readers elsewhere without a round. Affects no promise. */
   public void setReadyForStandbyReads(boolean isReady) {
     isReadyForStandbyReads = isReady;
+  }
+
+  /** While true, the active sends its former standby readers elsewhere. Affects no promise. */
+  public void setHasReadyStandby(boolean isReady) {
+    hasReadyStandby = isReady;
   }
 
   /** Pins the committed version. The caller closes the snapshot. */

@@ -11,6 +11,7 @@ import io.qjfs.server.dispatch.ServerRole;
 import io.qjfs.server.dispatch.TaskScheduler;
 import io.qjfs.server.failover.FailoverMonitor;
 import io.qjfs.server.failover.Readiness;
+import io.qjfs.server.failover.Replacement;
 import io.qjfs.server.forwarding.ForwardingService;
 import io.qjfs.server.pipeline.BackgroundChanges;
 import io.qjfs.server.pipeline.RebuildListener;
@@ -92,6 +93,9 @@ public final class ServiceCore {
     failoverMonitor.update(journal, status, forwarding.sampleForwardedRate());
     forwarding.updateLeaseHolder(status, failoverMonitor.getReadiness());
     pipeline.setReadyForStandbyReads(failoverMonitor.getReadiness().permitsReads());
+    pipeline.setHasReadyStandby(
+        status.role() == JournalStatus.Role.ACTIVE
+            && failoverMonitor.getReplacement() == Replacement.READY);
   }
 
   Readiness getReadiness() {

@@ -81,6 +81,29 @@ class StandbyReadsTest {
   }
 
   @Test
+  void promotedServerRejectsOneReadOfEachFormerReaderOnceAStandbyIsReady() {
+    FakeCall reader = readOnStandby("getFileInfo", "/", true);
+    standby.becomeActive(2);
+    assertThat(readOnPromotedServer(reader).reply).isNotEmpty();
+
+    standby.pipeline.setHasReadyStandby(true);
+
+    assertThat(readOnPromotedServer(createCall("getFileInfo", "/")).reply).isNotEmpty();
+    assertThat(readOnPromotedServer(reader).error.hasType(ErrorType.RETRIABLE)).isTrue();
+    assertThat(readOnPromotedServer(reader).reply).isNotEmpty();
+  }
+
+  /** Reads on the connection of {@code previousCall}. */
+  private FakeCall readOnPromotedServer(FakeCall previousCall) {
+    FakeCall call = createCall("getFileInfo", "/");
+    call.connection = previousCall.connection;
+    standby.sendCall(call);
+    standby.pipeline.onConfirm(2, standby.lastSequence);
+    standby.runTasks();
+    return call;
+  }
+
+  @Test
   void rejectsOrRedirectsEveryOtherCall() {
     FakeCall withoutStateId = createCall("getFileInfo", "/");
     withoutStateId.hasStateId = false;

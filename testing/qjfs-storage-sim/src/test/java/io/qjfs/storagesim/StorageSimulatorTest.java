@@ -218,9 +218,10 @@ class StorageSimulatorTest {
                         .setDataUnits(3)
                         .setParityUnits(2)));
     active.addCommand(0, command.build());
-    waitUntil(() ->
-        active.getReplicas(2).containsKey(firstId + 1)
-            && active.getReplicas(3).containsKey(firstId + 3));
+    waitUntil(
+        () ->
+            active.getReplicas(2).containsKey(firstId + 1)
+                && active.getReplicas(3).containsKey(firstId + 3));
     assertThat(active.getReplicas(2).get(firstId + 1))
         .isEqualTo(new Replica(firstId + 1, 1001, 7, FINALIZED));
     assertThat(active.getReplicas(3).get(firstId + 3))
@@ -404,12 +405,13 @@ class StorageSimulatorTest {
     SiteBlocks blocks = model.getBlocks();
     return LongStream.range(0, model.getBlockCount())
         .filter(rank -> blocks.findReplicaPosition(nodeIndex, rank) >= 0)
-        .mapToObj(rank ->
-            new Replica(
-                blocks.getReplicaId(nodeIndex, rank),
-                blocks.getGenerationStamp(rank),
-                blocks.getReplicaLength(blocks.getReplicaId(nodeIndex, rank)),
-                FINALIZED))
+        .mapToObj(
+            rank ->
+                new Replica(
+                    blocks.getReplicaId(nodeIndex, rank),
+                    blocks.getGenerationStamp(rank),
+                    blocks.getReplicaLength(blocks.getReplicaId(nodeIndex, rank)),
+                    FINALIZED))
         .collect(Collectors.toMap(Replica::blockId, replica -> replica));
   }
 

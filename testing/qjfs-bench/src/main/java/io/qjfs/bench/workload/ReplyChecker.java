@@ -258,8 +258,9 @@ final class ReplyChecker {
   private boolean areReplicasStored(int locationMask) {
     Set<Integer> nodes = replicaNodesByBlock.apply(block.blockId);
     return IntStream.range(0, block.locationCount)
-        .allMatch(index ->
-            (locationMask & (1 << index)) == 0 || nodes.contains(block.nodeIndexes[index]));
+        .allMatch(
+            index ->
+                (locationMask & (1 << index)) == 0 || nodes.contains(block.nodeIndexes[index]));
   }
 
   /** Checks the page that starts at {@code firstPosition}, and returns the position after it. */

@@ -128,10 +128,11 @@ public final class NamespaceWorkload implements Workload {
       world.schedule(
           world.getRandom().nextLong(maxCallIntervalNanos),
           () ->
-              operation.accept(() -> {
-                runningClientCount--;
-                runClient(operation);
-              }));
+              operation.accept(
+                  () -> {
+                    runningClientCount--;
+                    runClient(operation);
+                  }));
     }
   }
 
@@ -214,14 +215,16 @@ public final class NamespaceWorkload implements Workload {
         });
     JournalId journalId = source.getJournalId();
     Objects.requireNonNull(servers.get(source))
-        .writeCopy(copy ->
-            loader.execute(() -> {
-              if (!servers.containsKey(node)) {
-                world.countPath("copy.completed");
-                node.setCheckpointJournalId(journalId);
-                startServer(node, process, copy);
-              }
-            }));
+        .writeCopy(
+            copy ->
+                loader.execute(
+                    () -> {
+                      if (!servers.containsKey(node)) {
+                        world.countPath("copy.completed");
+                        node.setCheckpointJournalId(journalId);
+                        startServer(node, process, copy);
+                      }
+                    }));
   }
 
   private void startServer(NamespaceNode node, SimulatedProcess process, @Nullable StateCopy copy) {

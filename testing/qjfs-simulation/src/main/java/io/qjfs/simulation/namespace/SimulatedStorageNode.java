@@ -111,11 +111,12 @@ final class SimulatedStorageNode {
     ByteString liveIndexes = task.getLiveBlockIndices();
     long readableCount =
         IntStream.range(0, liveIndexes.size())
-            .filter(source ->
-                workload
-                    .getStorageNode(task.getSourceDnInfos().getDatanodes(source))
-                    .replicas
-                    .containsKey(task.getBlock().getBlockId() + liveIndexes.byteAt(source)))
+            .filter(
+                source ->
+                    workload
+                        .getStorageNode(task.getSourceDnInfos().getDatanodes(source))
+                        .replicas
+                        .containsKey(task.getBlock().getBlockId() + liveIndexes.byteAt(source)))
             .map(liveIndexes::byteAt)
             .distinct()
             .count();

@@ -202,9 +202,10 @@ class ErasureCodingTest {
           "the open internal blocks", TIMEOUT, () -> countOpenBlocks(CELL_BYTES) == 4);
       killedIds =
           LocalCluster.createIds("dn", 5).stream()
-              .filter(id ->
-                  listOpenBlocks(id)
-                      .anyMatch(file -> (Long.parseLong(file.getName().substring(4)) & 15) < 2))
+              .filter(
+                  id ->
+                      listOpenBlocks(id)
+                          .anyMatch(file -> (Long.parseLong(file.getName().substring(4)) & 15) < 2))
               .toList();
       assertThat(killedIds).hasSize(2);
       cluster.killNodes(

@@ -83,18 +83,19 @@ class ImportRefusalTest {
     assertThat(dryRun.exitCode()).isEqualTo(3);
     assertThat(realRun.exitCode()).isEqualTo(1);
     assertThat(List.of(dryRun.output(), realRun.errorOutput()))
-        .allSatisfy(text ->
-            assertThat(text.replaceAll("\\s+", " "))
-                .contains(
-                    "allow snapshots: 1 /data/snapshots",
-                    "cell size, codec or option: 2 /data/striped",
-                    "/data/striped/file",
-                    "Encryption zones: 1 /data/zone",
-                    "other than HOT: 1 /data/cold",
-                    "Quotas by storage type: 1 /data/ssd",
-                    "255 bytes: 1 /data/nnn",
-                    "Cache pools: 1 pool1",
-                    "OP_MKDIR at txid"));
+        .allSatisfy(
+            text ->
+                assertThat(text.replaceAll("\\s+", " "))
+                    .contains(
+                        "allow snapshots: 1 /data/snapshots",
+                        "cell size, codec or option: 2 /data/striped",
+                        "/data/striped/file",
+                        "Encryption zones: 1 /data/zone",
+                        "other than HOT: 1 /data/cold",
+                        "Quotas by storage type: 1 /data/ssd",
+                        "255 bytes: 1 /data/nnn",
+                        "Cache pools: 1 pool1",
+                        "OP_MKDIR at txid"));
     assertThat(directory.resolve("ns1")).isEmptyDirectory();
     assertThat(directory.resolve("jn1")).doesNotExist();
   }
