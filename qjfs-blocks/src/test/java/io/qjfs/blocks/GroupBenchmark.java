@@ -51,7 +51,7 @@ final class GroupBenchmark {
     benchmark.measureLoad();
     benchmark.measureReports();
     benchmark.server.becomeActive(1);
-    benchmark.server.advanceSeconds(12);
+    benchmark.sendHeartbeats(benchmark.nodes, 12);
     for (int run = 0; run < 3; run++) {
       benchmark.measureCalls();
       benchmark.measureScan("healthy");
@@ -194,14 +194,18 @@ final class GroupBenchmark {
     }
   }
 
+  private void sendHeartbeats(List<TestNode> runningNodes, int durationSeconds) {
+    for (int seconds = 0; seconds < durationSeconds; seconds += 3) {
+      runningNodes.forEach(node -> server.sendHeartbeat(node, false));
+      server.advanceSeconds(3);
+    }
+  }
+
   private void measureRackLoss() {
     List<TestNode> runningNodes =
         nodes.stream().filter(node -> !node.getRack().equals(".rack-0")).toList();
     server.manager.becomeStandby();
-    for (int seconds = 0; seconds < 45; seconds += 3) {
-      runningNodes.forEach(node -> server.sendHeartbeat(node, false));
-      server.advanceSeconds(3);
-    }
+    sendHeartbeats(runningNodes, 45);
     server.becomeActive(2);
     measureScan("after the loss of a rack");
     long commandCount = 0;

@@ -65,10 +65,25 @@ public final class GroupSpread {
           || countNeighbors(others, source) >= layout.parityUnits();
     }
 
+    /** Counts in 16 buckets of 4 bits, which is exact for as many domains. */
+    private boolean mayExceedLimit(int[] nodeIndexes, int unitCount, int limit) {
+      if (evenLimits[unitCount] > limit) {
+        return false;
+      }
+      long counts = 0;
+      long maxCount = 0;
+      for (int i = 0; i < unitCount; i++) {
+        int shift = getDomain(nodeIndexes[i]) << 2;
+        maxCount = Math.max(maxCount, (counts >>> shift & 15) + 1);
+        counts += 1L << shift;
+      }
+      return maxCount > limit;
+    }
+
     /** Returns the number of {@code domains} above {@code limit} in each, if it can be kept. */
-    private int countExcess(int[] domains, int unitCount, int limit) {
+    private int countExcess(int[] domains, int domainCount, int unitCount, int limit) {
       int excessCount = 0;
-      for (int i = limit; i < domains.length && evenLimits[unitCount] <= limit; i++) {
+      for (int i = limit; i < domainCount && evenLimits[unitCount] <= limit; i++) {
         int earlierCount = 0;
         for (int j = 0; j < i; j++) {
           earlierCount += domains[j] == domains[i] ? 1 : 0;
@@ -79,7 +94,8 @@ public final class GroupSpread {
     }
   }
 
-  private static final int NO_HOLDER = -1;
+  private static final int[] DISTINCT_INDEXES = IntStream.range(0, StripeLayout.MAX_TOTAL_UNITS).toArray();
+ private static final int NO_HOLDER = -1;
   private static final int SEVERAL_DOMAINS = -2;
 
   final Level zones;
@@ -94,8 +110,9 @@ public final class GroupSpread {
 
   private static int[] numberDomains(
       @Nullable Rack[] racksByNodeIndex, Function<Rack, RackRange> domain) {
+    Map<RackRange, Integer> numbers = new HashMap<>();
     return Arrays.stream(racksByNodeIndex)
-        .mapToInt(rack -> rack == null ? 0 : domain.apply(rack).start())
+        .mapToInt(rack -> rack == null ? 0 : numbers.computeIfAbsent(domain.apply(rack), _ -> numbers.size()))
         .toArray();
   }
 
@@ -118,9 +135,17 @@ public final class GroupSpread {
         domains[unitIndexes[i]] = known == NO_HOLDER || known == domain ? domain : SEVERAL_DOMAINS;
       }
       excessCount +=
-          level.countExcess(domains, unitCount, level == machines ? 1 : layout.parityUnits());
+          level.countExcess(domains, domains.length, unitCount, level == machines ? 1 : layout.parityUnits());
     }
     return excessCount;
+  }
+
+  /** Like {@link #countExcess} for one replica of each internal block, but several times faster. */
+  public boolean hasExcess(StripeLayout layout, int unitCount, int[] nodeIndexes) {
+    int limit = layout.parityUnits();
+    return machines.countExcess(nodeIndexes, unitCount, unitCount, 1) > 0
+        || ((zones.mayExceedLimit(nodeIndexes, unitCount, limit) || racks.mayExceedLimit(nodeIndexes, unitCount, limit))
+            && countExcess(layout, unitCount, nodeIndexes, DISTINCT_INDEXES, unitCount) > 0);
   }
 
   /**

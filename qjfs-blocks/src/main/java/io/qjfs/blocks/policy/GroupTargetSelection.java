@@ -85,20 +85,20 @@ final class GroupTargetSelection {
         new Limits(Integer.MAX_VALUE, rackLimit, Suitability.LAST_RESORT));
   }
 
-  /** Returns null only if no node within {@code worstSuitability} passes {@code filter}. */
-  @Nullable StorageNode drawAnyNode(Predicate<StorageNode> filter, Suitability worstSuitability) {
+  /** Returns null only if no node with room for the block passes {@code filter}. */
+  @Nullable StorageNode drawAnyNode(Predicate<StorageNode> filter) {
     StorageNode node = drawSpreadNode(filter);
-    // The cached pools lack nodes that have just become usable, or that are nearly full.
-    TargetPool exactPool = node == null ? pools.buildPool(type, sizeBytes, worstSuitability) : null;
-    for (int level = 0;
-        exactPool != null && node == null && level <= worstSuitability.ordinal();
+    for (int level = Suitability.OVERCOMMITTED.ordinal();
+        node == null && level <= Suitability.LAST_RESORT.ordinal();
         level++) {
+      Suitability suitability = Suitability.VALUES.get(level);
+      // The cached pools lack nodes that have just become usable, or that are nearly full.
+      TargetPool pool =
+          suitability == Suitability.LAST_RESORT
+              ? pools.buildPool(type, sizeBytes, suitability)
+              : pools.getPool(type, sizeBytes, suitability);
       for (int limit = 1; node == null && limit <= layout.getTotalUnits(); limit++) {
-        node =
-            drawNode(
-                exactPool,
-                new Limits(Integer.MAX_VALUE, limit, Suitability.VALUES.get(level)),
-                filter);
+        node = drawNode(pool, new Limits(Integer.MAX_VALUE, limit, suitability), filter);
       }
     }
     return node;

@@ -199,7 +199,7 @@ public final class ReplicaPlacement {
         node = selection.findFavoredNode(pools.topology.findNodes(favoredNodes.next()), isAllowed);
       }
       node = node != null ? node : selection.drawSpreadNode(isPreferred);
-      node = node != null ? node : selection.drawAnyNode(isAllowed, Suitability.LAST_RESORT);
+      node = node != null ? node : selection.drawAnyNode(isAllowed);
       if (node == null) {
         break;
       }
@@ -241,9 +241,7 @@ public final class ReplicaPlacement {
           new GroupTargetSelection(
               getPools(), randomSource.get(), block.getLayout(), holders, type, block.length);
       StorageNode node =
-          requiresSpread
-              ? selection.drawMoveTarget(isUsable)
-              : selection.drawAnyNode(isUsable, Suitability.LAST_RESORT);
+          requiresSpread ? selection.drawMoveTarget(isUsable) : selection.drawAnyNode(isUsable);
       if (node != null) {
         return node;
       }

@@ -40,7 +40,7 @@ final class ScanWorker {
 
   private static final int DECODED_BLOCK_COST = 64;
   private static final int MAX_SELECTED_COUNT = 4096;
-  private static final int[] POSITIONS = IntStream.range(0, StripeLayout.MAX_TOTAL_UNITS).toArray();
+  
 
   // The state of an inline row, from the lowest bit: present replicas (2), responsive ones (2),
   // replication (2), under construction (1), several domains (1).
@@ -308,7 +308,7 @@ final class ScanWorker {
       nodeIndexes[position] = RowFormat.getNodeIndex(group.getCode(position));
     }
     return spread != null
-        && spread.countExcess(group.getLayout(), unitCount, nodeIndexes, POSITIONS, unitCount) > 0;
+        && spread.hasExcess(group.getLayout(), unitCount, nodeIndexes);
   }
 
   private void selectRepair(LongArrayList blockIds, Row current, boolean isAccepted) {
