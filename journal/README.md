@@ -52,6 +52,7 @@ paths and figures of their time. The [docs](../README.md#documentation) describe
 - [Deleting replicas safely](replica-deletion.md), superseded in part by [replica-exclusions](replica-exclusions.md)
 - [Replicas that reports show but that must not count](replica-exclusions.md)
 - [Block recovery](block-recovery.md)
+- [Block groups in the index](block-groups.md)
 - [Decommissioning, known nodes and fsck](node-administration.md)
 - [Balancing under the deletion rule](balancer.md)
 

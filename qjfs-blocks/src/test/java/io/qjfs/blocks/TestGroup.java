@@ -109,7 +109,8 @@ public record TestGroup(long id, StripeLayout layout, long length) {
   /** Returns the fewest distinct internal blocks that remain if one domain is lost. */
   public long countSurvivors(List<TestNode> nodes, Function<TestNode, String> domain) {
     return nodes.stream()
-        .map(domain).distinct()
+        .map(domain)
+        .distinct()
         .mapToLong(
             lostDomain ->
                 listIndexes().stream()
@@ -118,7 +119,8 @@ public record TestGroup(long id, StripeLayout layout, long length) {
                             nodes.stream()
                                 .anyMatch(
                                     node ->
-                                        node.replicas.containsKey(getInternalId(index)) && !domain.apply(node).equals(lostDomain)))
+                                        node.replicas.containsKey(getInternalId(index))
+                                            && !domain.apply(node).equals(lostDomain)))
                     .count())
         .min()
         .orElseThrow();

@@ -94,8 +94,9 @@ public final class GroupSpread {
     }
   }
 
-  private static final int[] DISTINCT_INDEXES = IntStream.range(0, StripeLayout.MAX_TOTAL_UNITS).toArray();
- private static final int NO_HOLDER = -1;
+  private static final int[] DISTINCT_INDEXES =
+      IntStream.range(0, StripeLayout.MAX_TOTAL_UNITS).toArray();
+  private static final int NO_HOLDER = -1;
   private static final int SEVERAL_DOMAINS = -2;
 
   final Level zones;
@@ -112,7 +113,9 @@ public final class GroupSpread {
       @Nullable Rack[] racksByNodeIndex, Function<Rack, RackRange> domain) {
     Map<RackRange, Integer> numbers = new HashMap<>();
     return Arrays.stream(racksByNodeIndex)
-        .mapToInt(rack -> rack == null ? 0 : numbers.computeIfAbsent(domain.apply(rack), _ -> numbers.size()))
+        .mapToInt(
+            rack ->
+                rack == null ? 0 : numbers.computeIfAbsent(domain.apply(rack), _ -> numbers.size()))
         .toArray();
   }
 
@@ -135,7 +138,8 @@ public final class GroupSpread {
         domains[unitIndexes[i]] = known == NO_HOLDER || known == domain ? domain : SEVERAL_DOMAINS;
       }
       excessCount +=
-          level.countExcess(domains, domains.length, unitCount, level == machines ? 1 : layout.parityUnits());
+          level.countExcess(
+              domains, domains.length, unitCount, level == machines ? 1 : layout.parityUnits());
     }
     return excessCount;
   }
@@ -144,7 +148,8 @@ public final class GroupSpread {
   public boolean hasExcess(StripeLayout layout, int unitCount, int[] nodeIndexes) {
     int limit = layout.parityUnits();
     return machines.countExcess(nodeIndexes, unitCount, unitCount, 1) > 0
-        || ((zones.mayExceedLimit(nodeIndexes, unitCount, limit) || racks.mayExceedLimit(nodeIndexes, unitCount, limit))
+        || ((zones.mayExceedLimit(nodeIndexes, unitCount, limit)
+                || racks.mayExceedLimit(nodeIndexes, unitCount, limit))
             && countExcess(layout, unitCount, nodeIndexes, DISTINCT_INDEXES, unitCount) > 0);
   }
 

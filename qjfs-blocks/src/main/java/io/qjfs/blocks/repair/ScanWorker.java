@@ -23,7 +23,6 @@ import io.qjfs.blocks.policy.GroupSpread;
 import io.qjfs.common.StripeLayout;
 import io.qjfs.common.ThreadScheduling;
 import java.util.function.LongSupplier;
-import java.util.stream.IntStream;
 import org.agrona.collections.LongArrayList;
 import org.jspecify.annotations.Nullable;
 
@@ -40,7 +39,6 @@ final class ScanWorker {
 
   private static final int DECODED_BLOCK_COST = 64;
   private static final int MAX_SELECTED_COUNT = 4096;
-  
 
   // The state of an inline row, from the lowest bit: present replicas (2), responsive ones (2),
   // replication (2), under construction (1), several domains (1).
@@ -307,8 +305,7 @@ final class ScanWorker {
     for (int position = 0; position < unitCount; position++) {
       nodeIndexes[position] = RowFormat.getNodeIndex(group.getCode(position));
     }
-    return spread != null
-        && spread.hasExcess(group.getLayout(), unitCount, nodeIndexes);
+    return spread != null && spread.hasExcess(group.getLayout(), unitCount, nodeIndexes);
   }
 
   private void selectRepair(LongArrayList blockIds, Row current, boolean isAccepted) {

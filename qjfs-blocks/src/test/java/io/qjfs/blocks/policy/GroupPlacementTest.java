@@ -66,16 +66,24 @@ class GroupPlacementTest {
   @CsvSource({"1, 2", "1, 40", "3, 2", "20, 2"})
   void scanAndRepairAgreeOnWhichGroupsAreMisplaced(int zoneCount, int rackCount) {
     cluster.startNodes(TestNode.createZonedNodes(80, zoneCount, rackCount));
-    GroupSpread spread = new ReplicaPlacement(cluster.server.registry, Random::new).getGroupSpread();
+    GroupSpread spread =
+        new ReplicaPlacement(cluster.server.registry, Random::new).getGroupSpread();
     var random = new Random(1);
     int misplacedCount = 0;
     for (int i = 0; i < 20_000; i++) {
       int unitCount = random.nextInt(2, StripeLayout.MAX_TOTAL_UNITS + 1);
       int parityCount = random.nextInt(1, unitCount);
-      var layout = new StripeLayout(StripeLayout.Codec.RS, unitCount - parityCount, parityCount, 1024);
+      var layout =
+          new StripeLayout(StripeLayout.Codec.RS, unitCount - parityCount, parityCount, 1024);
       int[] nodeIndexes = random.ints(unitCount, 1, 81).toArray();
       boolean isMisplaced =
-          spread.countExcess(layout, unitCount, nodeIndexes, IntStream.range(0, unitCount).toArray(), unitCount) > 0;
+          spread.countExcess(
+                  layout,
+                  unitCount,
+                  nodeIndexes,
+                  IntStream.range(0, unitCount).toArray(),
+                  unitCount)
+              > 0;
       assertThat(spread.hasExcess(layout, unitCount, nodeIndexes)).isEqualTo(isMisplaced);
       misplacedCount += isMisplaced ? 1 : 0;
     }
