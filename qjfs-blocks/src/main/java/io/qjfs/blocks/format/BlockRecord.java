@@ -347,7 +347,16 @@ public final class BlockRecord {
         return true;
       }
     }
-    return replicaCount != replication || (isGroup() && countUnits(_ -> true) != replication);
+    return replicaCount != replication || (isGroup() && !hasDistinctIndexes());
+  }
+
+  /** Returns whether each replica of a group has its own needed index. */
+  boolean hasDistinctIndexes() {
+    int mask = 0;
+    for (int i = 0; i < replicaCount; i++) {
+      mask |= 1 << replicas[i].index;
+    }
+    return Integer.bitCount(mask & getIndexMask()) == replicaCount;
   }
 
   /** Starts decoding a complete block without replicas. Changes no counter. */

@@ -215,15 +215,6 @@ public final class RecordFormat {
     }
   }
 
-  /** Returns whether each replica of a group has its own needed index. */
-  private static boolean hasDistinctIndexes(BlockRecord group) {
-    int mask = 0;
-    for (int i = 0; i < group.getReplicaCount(); i++) {
-      mask |= 1 << group.getReplica(i).index;
-    }
-    return Integer.bitCount(mask & group.getIndexMask()) == group.getReplicaCount();
-  }
-
   private static long encodeLayoutNumber(StripeLayout layout) {
     long policyId = layout.getSystemPolicyId();
     return DETAILED_FLAG | (policyId == 0 ? CUSTOM_LAYOUT_BITS : policyId << REPLICATION_SHIFT);
@@ -238,7 +229,7 @@ public final class RecordFormat {
             && block.recoveryId == 0
             && block.replication >= 1
             && block.replication <= MAX_PLAIN_REPLICATION
-            && (block.layout == null || hasDistinctIndexes(block));
+            && (block.layout == null || block.hasDistinctIndexes());
     for (int i = 0; i < block.getReplicaCount(); i++) {
       isPlain &= isRegular(block, block.getReplica(i));
     }
