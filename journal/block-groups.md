@@ -52,7 +52,17 @@ XOR-2-1, for a third of the groups in theory.
 
 ## Figures
 
-FIGURES
+`GroupBenchmark 12000000 3600`: RS-6-3, two thirds full, 8.1 internal blocks per group, 200 racks. CPU time of one thread, with a profiler, on a busy machine; one run.
+
+| Per group | First version |
+|---|---|
+| Index memory | 27.4 bytes |
+| Load from a checkpoint | 162 ns |
+| First report; repeated report, per internal block | 131; 21 ns |
+| Locating | 1.0 µs |
+| Choosing nine targets | 2.7 µs |
+| Scan | 171 to 201 ns |
+| Export; import of a peer copy | 268; 372 ns |
 
 The first fallback of the placement built an exact pool for each of the nine targets and scanned it for every suitability and rack limit. With all of 3,600
 nodes stale, 200,000 allocations did not finish in nine minutes. It now uses the cached pools until the last resort.
