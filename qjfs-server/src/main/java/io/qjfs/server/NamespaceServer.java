@@ -1,5 +1,6 @@
 package io.qjfs.server;
 
+import io.qjfs.blocks.health.UnhealthyBlockCounts;
 import io.qjfs.blocks.query.NodeReport;
 import io.qjfs.checkpoint.CheckpointWriter;
 import io.qjfs.common.DataDirectory;
@@ -213,6 +214,12 @@ public final class NamespaceServer implements MonitoredServer, AutoCloseable {
   public List<NodeReport> getNodeReports(boolean isLive) {
     NamespaceService current = supervisor.findService();
     return current == null ? List.of() : current.getNodeReports(isLive);
+  }
+
+  @Override
+  public UnhealthyBlockCounts.@Nullable Snapshot findBlockCounts() {
+    NamespaceService current = supervisor.findService();
+    return current == null ? null : current.getBlockCounts();
   }
 
   @Override

@@ -141,8 +141,12 @@ final class AddBlockChange extends BlockCommitChange {
       return Outcomes.encodeError(error);
     }
     long blockId = blocks.allocateBlockId(context.getView().getLastBlockId());
-    if (attributes.isStriped()) {
-      Limits.checkRange("groupId", blockId, 1, InternalIds.MAX_GROUP_ID);
+    if (attributes.isStriped() && blockId > InternalIds.MAX_GROUP_ID) {
+      throw new RemoteError(
+          ErrorType.IO,
+          "Restores and forced claims have used up the IDs of block groups, so new files must be"
+              + " replicated: blockId="
+              + blockId);
     }
     long generationStamp = NamespaceView.INITIAL_GENERATION_STAMP;
     edit.appendBlock(

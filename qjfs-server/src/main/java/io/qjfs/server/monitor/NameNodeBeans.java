@@ -6,6 +6,7 @@ import static java.lang.management.ManagementFactory.getRuntimeMXBean;
 
 import io.netty.util.NetUtil;
 import io.qjfs.blocks.health.BlockStatistics;
+import io.qjfs.blocks.health.UnhealthyBlockCounts;
 import io.qjfs.blocks.query.NodeReport;
 import io.qjfs.common.admin.Json;
 import io.qjfs.common.config.ClusterConfig;
@@ -124,7 +125,21 @@ final class NameNodeBeans {
                   .put("RpcProcessingTimeNumOps", status.reads().count() + status.changes().count())
                   .put("RpcProcessingTimeAvgTime", load.meanLatencyMicros() / 1e3));
     }
+    UnhealthyBlockCounts.Snapshot counts = server.findBlockCounts();
+    if (counts != null) {
+      beans.put(
+          PREFIX + "ReplicatedBlocksState",
+          bean -> addCounts(bean, "ReplicatedBlocks", counts.getReplicatedShare()));
+      beans.put(
+          PREFIX + "ECBlockGroupsState", bean -> addCounts(bean, "ECBlockGroups", counts.groups()));
+    }
     return beans;
+  }
+
+  private static void addCounts(ObjectNode bean, String suffix, UnhealthyBlockCounts.Share counts) {
+    bean.put("LowRedundancy" + suffix, counts.underReplicatedCount())
+        .put("Missing" + suffix, counts.missingCount())
+        .put("Corrupt" + suffix, counts.corruptCount());
   }
 
   private static String getHaState(NamespaceServerStatus status) {

@@ -7,6 +7,7 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.util.concurrent.EventExecutorGroup;
 import io.qjfs.blocks.BlockManager;
 import io.qjfs.blocks.health.BlockStatistics;
+import io.qjfs.blocks.health.UnhealthyBlockCounts;
 import io.qjfs.blocks.query.NodeReport;
 import io.qjfs.blocks.repair.ActiveEpoch;
 import io.qjfs.blocks.report.ReportedIds;
@@ -286,6 +287,10 @@ public final class NamespaceService implements ServiceCore.RoleListener, AutoClo
 
   public List<NodeReport> getNodeReports(boolean isLive) {
     return blocks.getNodeReports(isLive);
+  }
+
+  public UnhealthyBlockCounts.Snapshot getBlockCounts() {
+    return blocks.getTotals().blockCounts();
   }
 
   public AccessTimeUpdater.Target getAccessTimeTarget() {

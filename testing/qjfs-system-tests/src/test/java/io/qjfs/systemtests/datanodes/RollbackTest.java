@@ -14,6 +14,8 @@ import java.util.List;
 import org.apache.hadoop.fs.FSDataOutputStream;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.hdfs.DistributedFileSystem;
+import org.apache.hadoop.hdfs.protocol.ErasureCodingPolicy;
+import org.apache.hadoop.io.erasurecode.ECSchema;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -26,6 +28,10 @@ class RollbackTest {
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
   private static final Path OPEN_PATH = new Path("/open");
   private static final List<String> SERVER_IDS = List.of("ns1", "jn1");
+
+  /** One DataNode suffices for its data block. */
+  private static final ErasureCodingPolicy POLICY =
+      new ErasureCodingPolicy(new ECSchema("rs", 1, 1), 1024);
 
   @TempDir private java.nio.file.Path directory;
   @AutoClose private LocalCluster cluster;
@@ -73,11 +79,20 @@ class RollbackTest {
   @Test
   void restoringOneBackupTwiceRepeatsNoIdAndDeletesLaterReplicas() throws IOException {
     writeFile("/saved");
+    try (DistributedFileSystem fileSystem = cluster.openFileSystem()) {
+      fileSystem.addErasureCodingPolicies(new ErasureCodingPolicy[] {POLICY});
+      fileSystem.enableErasureCodingPolicy(POLICY.getName());
+      fileSystem.mkdirs(new Path("/striped"));
+      fileSystem.setErasureCodingPolicy(new Path("/striped"), POLICY.getName());
+    }
+    writeFile("/striped/saved");
     String backupFile = appendAfterBackup();
     List<FileIds> allocated = new ArrayList<>(List.of(writeFile("/lost0")));
+    List<Long> groupIds = new ArrayList<>(List.of(writeFile("/striped/lost0").blockId()));
     for (int restoreCount = 1; restoreCount <= 2; restoreCount++) {
       cluster.killNodes(List.of("ns1", "jn1", "dn1"));
       java.nio.file.Path lostReplica = findReplica(allocated.getLast().blockId());
+      java.nio.file.Path lostInternalBlock = findReplica(groupIds.getLast());
       restoreBackup(backupFile);
 
       // A replica is deleted only once a higher block ID has been allocated.
@@ -86,13 +101,17 @@ class RollbackTest {
           TIMEOUT,
           () ->
               writeFile("/probe").blockId() > allocated.getLast().blockId()
-                  && Files.notExists(lostReplica));
+                  && Files.notExists(lostReplica)
+                  && Files.notExists(lostInternalBlock));
       String path = "/lost" + restoreCount;
       allocated.add(writeFile(path));
       assertThat(readFile(new Path(path))).isEqualTo(path);
       assertThat(readFile(new Path("/saved"))).isEqualTo("/saved");
+      groupIds.add(writeFile("/striped" + path).blockId());
+      assertThat(readFile(new Path("/striped/saved"))).isEqualTo("/striped/saved");
       recoverOpenFile();
     }
+    assertThat(groupIds).allMatch(id -> id < 0).isSorted().doesNotHaveDuplicates();
     assertThat(allocated).extracting(FileIds::blockId).isSorted().doesNotHaveDuplicates();
     assertThat(allocated).extracting(FileIds::inodeId).isSorted().doesNotHaveDuplicates();
   }

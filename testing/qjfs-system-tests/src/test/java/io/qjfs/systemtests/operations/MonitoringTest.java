@@ -214,6 +214,8 @@ class MonitoringTest {
     assertThat(Json.MAPPER.readTree(info.at("/0/LiveNodes").asString()).findValues("adminState"))
         .hasSize(8);
     assertThat(getBeans(activeId, "/jmx").findValues("VolumeFailuresTotal")).hasSize(2);
+    assertThat(getBeans(activeId, prefix + "ECBlockGroupsState").get(0).propertyNames())
+        .contains("LowRedundancyECBlockGroups", "MissingECBlockGroups", "CorruptECBlockGroups");
     assertThat(getBeans(activeId, prefix + "Unknown")).isEmpty();
     assertThat(sendRequest("GET", activeId, "/jmx?qry=no-colon").statusCode()).isEqualTo(400);
   }
