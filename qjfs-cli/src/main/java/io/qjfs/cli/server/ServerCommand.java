@@ -21,7 +21,9 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
+import java.util.Objects;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
@@ -45,6 +47,9 @@ public abstract class ServerCommand implements Callable<Integer> {
   /** Starts the server and its HTTP port, which stays open until the process exits. */
   abstract RunningServer startServer(LiveConfig config, String id) throws IOException;
 
+  /** Starts the work that does not depend on the configuration. */
+  void prepareStart() {}
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     ConfigFile configFile = configOptions.openConfigFile();
@@ -62,6 +67,7 @@ public abstract class ServerCommand implements Callable<Integer> {
     var hangupTask = new ParallelTask<>(HangupSignal::new);
     hangupTask.submitToPool();
     Logger logger = LoggerFactory.getLogger(ServerCommand.class);
+    prepareStart();
     ClusterConfig config = configLoad.getResult();
     ServerConfig serverConfig = config.getServer(serverId);
     InetSocketAddress bindAddress = serverConfig.getBindAddress(0);
@@ -107,18 +113,22 @@ public abstract class ServerCommand implements Callable<Integer> {
       },
       footer = "%nExample:%n  qjfs namespace-server --id ns1")
   public static final class Namespace extends ServerCommand {
+    private @Nullable WarmUp warmUp;
+
+    @Override
+    void prepareStart() {
+      warmUp = WarmUp.start();
+    }
+
     @Override
     RunningServer startServer(LiveConfig liveConfig, String id) throws IOException {
       ClusterConfig config = liveConfig.get();
       config
           .security()
           .checkClientBindAddress(config.getNamespaceServer(id).getBindAddress(0).getAddress());
+      Objects.requireNonNull(warmUp).setFinalTask(TokenWarmUp.createTask(config, id));
       NamespaceServer server =
-          NamespaceServer.start(
-              liveConfig,
-              id,
-              WarmUp.start(TokenWarmUp.createTask(config, id)),
-              Watchdog.start(liveConfig, id));
+          NamespaceServer.start(liveConfig, id, warmUp, Watchdog.start(liveConfig, id));
       MonitorServer.startForNamespaceServer(
           config, id, server, server.createFsckHandler(), server.getReporter());
       return new RunningServer(server::close, server::reloadFiles);

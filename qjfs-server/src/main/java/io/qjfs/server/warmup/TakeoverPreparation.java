@@ -18,6 +18,7 @@ public final class TakeoverPreparation {
     this.groups = groups;
     this.ownCallsPerSecond = ownCallsPerSecond;
     this.warmUp = warmUp;
+    warmUp.setUrgency(() -> policy.getRequiredCallCount() == WarmUp.FULL_CALL_COUNT);
   }
 
   /** {@code callsPerSecond} is the load that a takeover would inherit. */

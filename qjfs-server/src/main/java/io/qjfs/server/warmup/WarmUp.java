@@ -10,6 +10,7 @@ import io.qjfs.store.NamespaceStore;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -39,38 +40,46 @@ public final class WarmUp implements AutoCloseable {
   /** Not a duration, which on a busy machine could leave no time for calls. */
   private static final int CALLS_PER_HANDOVER = 1000;
 
+  /** With many cores, one thread's calls would take longer than their compilation. */
+  private static final int FULL_CLUSTER_COUNT =
+      Math.clamp(Runtime.getRuntime().availableProcessors() / 8, 1, 3);
+
   private static final long POLL_INTERVAL_MILLIS = 20;
 
   /** A minute, not counting pauses of the process. */
   private static final int MAX_POLL_COUNT = 3000;
 
-  private static final long TARGET_CHECK_INTERVAL_MILLIS = 500;
+  private static final long TARGET_CHECK_INTERVAL_MILLIS = 50;
 
-  private final Runnable finalTask;
+  private volatile Runnable finalTask = () -> {};
   private volatile IntSupplier targetCallCount = () -> MIN_CALL_COUNT;
+  private volatile BooleanSupplier isUrgent = () -> false;
   private final Thread thread = Thread.ofPlatform().name("warm-up").daemon().unstarted(this::run);
   private volatile int callCount;
   private volatile int reachedCallCount;
   private volatile boolean hasRunSucceeded;
 
-  private WarmUp(Runnable finalTask) {
-    this.finalTask = finalTask;
-  }
+  private WarmUp() {}
 
   public static WarmUp start() {
-    return start(() -> {});
+    var warmUp = new WarmUp();
+    warmUp.thread.start();
+    return warmUp;
   }
 
   /** {@code finalTask} follows the last call. Readiness does not wait for it. */
-  public static WarmUp start(Runnable finalTask) {
-    var warmUp = new WarmUp(finalTask);
-    warmUp.thread.start();
-    return warmUp;
+  public void setFinalTask(Runnable finalTask) {
+    this.finalTask = finalTask;
   }
 
   /** The warm-up stops at the target, and starts again if the target rises. */
   public void setTarget(IntSupplier targetCallCount) {
     this.targetCallCount = targetCallCount;
+  }
+
+  /** While {@code isUrgent} holds, the warm-up adds threads on a machine with many cores. */
+  public void setUrgency(BooleanSupplier isUrgent) {
+    this.isUrgent = isUrgent;
   }
 
   /** Also true after a failure or a timeout. */
@@ -110,7 +119,7 @@ public final class WarmUp implements AutoCloseable {
   }
 
   private void runScratchCluster() {
-    try (var cluster = new ScratchCluster()) {
+    try (var cluster = new ScratchClusters()) {
       hasRunSucceeded = runCalls(cluster);
     } catch (IOException e) {
       LOG.error(
@@ -121,8 +130,8 @@ public final class WarmUp implements AutoCloseable {
   }
 
   /** Returns false after a timeout. */
-  private boolean runCalls(ScratchCluster cluster) throws IOException, InterruptedException {
-    cluster.start();
+  private boolean runCalls(ScratchClusters cluster) throws IOException, InterruptedException {
+    cluster.startCluster();
     preloadClasses();
     var backlog = CompilerBacklog.createForThisJvm();
     int earlierCallCount = callCount;
@@ -132,7 +141,11 @@ public final class WarmUp implements AutoCloseable {
         return false;
       }
       Thread.sleep(POLL_INTERVAL_MILLIS);
-
+      if (cluster.getClusterCount() < FULL_CLUSTER_COUNT
+          && isUrgent.getAsBoolean()
+          && callCount > earlierCallCount) {
+        cluster.startCluster();
+      }
       callCount = earlierCallCount + cluster.getCallCount();
       boolean isCompiling = backlog.pollBacklog() && callCount < MAX_CALL_COUNT;
       reachedCallCount = isCompiling ? Math.min(callCount, FULL_CALL_COUNT - 1) : callCount;
