@@ -107,9 +107,11 @@ public final class ClusterCommand {
     directory.checkFormatted();
     try (Closeable _ = directory.acquireLock()) {
       directory.upgradeConfig();
+      boolean isRestarted = LocalTopology.tryRestartServer(directory, id);
+      // Reports an invalid configuration, with which that server exits too.
       LocalNode node = findNode(LocalTopology.loadNodes(directory), id);
       System.out.println(
-          LocalTopology.startIfStopped(directory, node)
+          isRestarted || LocalTopology.startIfStopped(directory, node)
               ? "Started " + id
               : id + " is already running");
     }

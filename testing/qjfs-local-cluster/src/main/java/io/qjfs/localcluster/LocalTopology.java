@@ -41,6 +41,18 @@ final class LocalTopology {
     return new LocalTopology(directory).createNodes();
   }
 
+  /**
+   * Starts a namespace server that has run before, without waiting for the configuration to be
+   * parsed. Returns false for any other node, and if the server is running.
+   */
+  static boolean tryRestartServer(ClusterDirectory directory, String id)
+      throws IOException, InterruptedException {
+    NodeProcess process = directory.getProcess(id);
+    return id.matches("ns[0-9]+")
+        && process.readPid().isPresent()
+        && process.startIfStopped(getServerArguments(directory, LocalNode.NAMESPACE_ROLE, id));
+  }
+
   /** Returns false if the node is running. A storage node first gets its Hadoop configuration. */
   static boolean startIfStopped(ClusterDirectory directory, LocalNode node)
       throws IOException, InterruptedException {
@@ -109,19 +121,23 @@ final class LocalTopology {
 
   private LocalNode createServerNode(ServerConfig server, String role, int port)
       throws IOException {
-    List<String> arguments =
-        new ArrayList<>(
-            List.of(
-                role + "-server", "--config=" + directory.getConfigFile(), "--id=" + server.id()));
-    readOverrides(directory, server.id()).forEach(override -> arguments.add("--set=" + override));
     return new LocalNode(
         server.id(),
         role,
         server.host(),
         port,
         OptionalInt.of(server.httpPort()),
-        arguments,
+        getServerArguments(directory, role, server.id()),
         directory.getProcess(server.id()));
+  }
+
+  private static List<String> getServerArguments(ClusterDirectory directory, String role, String id)
+      throws IOException {
+    List<String> arguments =
+        new ArrayList<>(
+            List.of(role + "-server", "--config=" + directory.getConfigFile(), "--id=" + id));
+    readOverrides(directory, id).forEach(override -> arguments.add("--set=" + override));
+    return arguments;
   }
 
   private LocalNode createSimulatorNode(int index) {
