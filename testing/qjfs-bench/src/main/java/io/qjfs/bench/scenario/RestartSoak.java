@@ -18,6 +18,9 @@ final class RestartSoak {
   /** Covers the start of a process and the takeover of its tables. */
   private static final double MAX_START_SECONDS = 4;
 
+  /** One round in this many stores images, and then frees the memory of every server. */
+  private static final int IMAGE_ROUND_INTERVAL = 5;
+
   private static final int READ_COUNT = 2000;
   private static final Duration REPORT_TIMEOUT = Duration.ofMinutes(1);
 
@@ -37,7 +40,7 @@ final class RestartSoak {
     run.markFault("Killing namespace servers at random moments");
     int roundCount = 0;
     for (; ScenarioRun.getSecondsSince(run.getFaultNanos()) < run.getSeconds(); roundCount++) {
-      soak.runRound();
+      soak.runRound(roundCount % IMAGE_ROUND_INTERVAL == 1);
       run.printEvent("Checked round %d: killCount=%d".formatted(roundCount, soak.killCount));
     }
     run.getResult().putValue("rounds", roundCount);
@@ -47,17 +50,20 @@ final class RestartSoak {
     return run.finishLoad();
   }
 
-  private void runRound() throws IOException {
+  private void runRound(boolean loadsImage) throws IOException {
     String id = selectServer();
+    for (String each : loadsImage ? ids : List.<String>of()) {
+      run.getAdmin().storeImage(each);
+    }
     startBackgroundWork();
     ScenarioRun.sleepSeconds(random.nextDouble(MAX_LOAD_SECONDS));
     // While no server is ready, one may answer before every node has reported.
-    List<String> killedIds = random.nextInt(4) == 0 ? ids : List.of(id);
+    List<String> killedIds = loadsImage || random.nextInt(4) == 0 ? ids : List.of(id);
     run.getLoad().getNamespace().setFullyReported(killedIds.size() == 1);
-    restartServers(killedIds);
+    restartServers(killedIds, loadsImage);
     while (random.nextBoolean()) {
       ScenarioRun.sleepSeconds(random.nextDouble(MAX_START_SECONDS));
-      restartServers(List.of(id));
+      restartServers(List.of(id), false);
     }
     run.getCluster().waitUntilHealthy();
     run.getLoad().stopLoad();
@@ -86,9 +92,9 @@ final class RestartSoak {
     }
   }
 
-  private void restartServers(List<String> killedIds) {
+  private void restartServers(List<String> killedIds, boolean freesMemory) {
     run.getCluster().expectExit(killedIds);
-    if (random.nextInt(8) == 0) {
+    if (freesMemory || random.nextInt(8) == 0) {
       run.getLocal().killNodes(killedIds);
     } else {
       run.getLocal().killJvms(killedIds);
