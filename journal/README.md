@@ -80,6 +80,7 @@ paths and figures of their time. The [docs](../README.md#documentation) describe
 - [Cold start and rebuild](restart-time.md), superseded in part by [state-copy](state-copy.md)
 - [Copying a peer instead of loading a checkpoint](state-copy.md)
 - [Tables that outlive the process](retained-memory.md)
+- [Passes after readiness](deferred-passes.md)
 - [A stored image for cold starts](stored-image.md)
 - [Pacing the peer copy](copy-pacing.md)
 - [The start of a process, and false failovers on 2 cores](process-start.md)

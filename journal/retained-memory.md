@@ -99,7 +99,7 @@ a read p99.9 of 7.1 ms and a slowest read of 14; the two lists were moved togeth
 ## More threads do not reach 8 s
 
 **Wrong guess:** that the return had idle cores to spend. Three changes were measured together: the adoption starts 0.9 s sooner, beside the TLS setup;
-`cluster start-node` has a class data archive (1.22 to 0.97 s); and [several scratch clusters](../experiments/parallel-warm-up/README.md) warm up at once.
+`cluster start-node` has a class data archive (1.22 to 0.97 s); and several scratch clusters warm up at once.
 Four kills in one run at scale 1, on a quiet host:
 
 | Threads: index, store, warm-up | Index; store; warm-up, s | Warm, s | Slowest call of the return, ms | Idle cores; threads waiting for a CPU |
@@ -115,7 +115,7 @@ Four kills in one run at scale 1, on a quiet host:
   the clients' latency changed, so the thread counts are back at 6, 6 and 1.
 - The index's profile is flat, at about 30 ns per row: hashing, counting and mispredicted branches.
 
-So the return must do less. Neither design is built:
+So the return must do less. The first design [was built later](deferred-passes.md):
 
 | Design | Leaves the critical path | Obstacle |
 |---|---|---|

@@ -58,7 +58,7 @@
 
   <build>
     <plugins>
-      <!-- ExpectedFailure, for the tests of other modules. -->
+      <!-- Helpers for the tests of other modules. -->
       <plugin>
         <artifactId>maven-jar-plugin</artifactId>
         <executions>
@@ -69,6 +69,7 @@
               <includes>
                 <include>**/ExpectedFailure.class</include>
                 <include>**/TestProcess.class</include>
+                <include>**/KillLoop*</include>
                 <include>**/ExpectedFailure$*.class</include>
               </includes>
             </configuration>

@@ -87,7 +87,8 @@ final class BlockMaintenance {
       active.repairs().setEnabled(coverage.hasInitialReports());
       active.repairs().runStep();
     }
-    scanner.runStep(coverage.hasInitialReports(), hasOmittedReplicas);
+    boolean mayScan = !index.isRecounting();
+    scanner.runStep(mayScan && coverage.hasInitialReports(), mayScan && hasOmittedReplicas);
   }
 
   private void checkNodes() {

@@ -164,7 +164,8 @@ public final class BlockManager extends LocatingBlockService implements AutoClos
 
     placement = new ReplicaPlacement(registry, randomSource);
     retainedBlocks = new RetainedBlocks(registry);
-    orphans = new OrphanedReplicas(retainedBlocks, options.maxQueuedDeletions());
+    orphans =
+        new OrphanedReplicas(retainedBlocks, options.maxQueuedDeletions(), index::isRecounting);
     deletionPolicy =
         new DeletionPolicy(
             clock,

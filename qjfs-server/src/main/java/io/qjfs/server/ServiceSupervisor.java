@@ -19,6 +19,7 @@ import io.qjfs.server.checkpoint.JournalIdFile;
 import io.qjfs.server.copy.LoadEnvironment;
 import io.qjfs.server.copy.StateCopier;
 import io.qjfs.server.copy.StoredImage;
+import io.qjfs.server.failover.Readiness;
 import io.qjfs.server.report.ClusterReporter;
 import io.qjfs.server.report.ServerReport;
 import io.qjfs.server.restart.MemoryRetention;
@@ -169,6 +170,9 @@ final class ServiceSupervisor {
           if (storedMoves != null) {
             storedMoves.applyPendingMoves();
           }
+          retention.startPassesIfDue(
+              current.getReadiness() instanceof Readiness.Ready,
+              context.rebuildRequests()::requestRebuild);
           if (current.hasDigestMismatch()) {
             retention.withdrawRestartPoint();
           } else {
@@ -219,7 +223,8 @@ final class ServiceSupervisor {
 
   private void requireVerification(ReplicatedState state, long loadStartNanos) {
     checkpointer.requireVerification(
-        state.getCommittedVersion().txid(), Duration.ofNanos(System.nanoTime() - loadStartNanos));
+        state.getCommittedVersion().txid(),
+        retention.getPassDuration().multipliedBy(2).plusNanos(System.nanoTime() - loadStartNanos));
   }
 
   private NamespaceService createService(

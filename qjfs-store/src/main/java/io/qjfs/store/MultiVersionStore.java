@@ -10,6 +10,7 @@ import io.qjfs.store.replay.CompactedEdits;
 import io.qjfs.store.replay.EditCompactor;
 import io.qjfs.store.replay.EditReplayer;
 import io.qjfs.store.replay.FileStager;
+import io.qjfs.store.snapshot.FreeListRebuild;
 import io.qjfs.store.snapshot.PinnedSnapshot;
 import io.qjfs.store.snapshot.ScanPause;
 import io.qjfs.store.snapshot.SnapshotRetention;
@@ -22,16 +23,21 @@ import io.qjfs.store.version.NamespaceReader;
 import io.qjfs.store.version.PublishedReader;
 import io.qjfs.store.version.ReaderRegistry;
 import io.qjfs.store.version.Version;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Moves versions through their life cycle: latest, sealed, published, reclaimed. */
 final class MultiVersionStore implements NamespaceStore {
   private static final int MAX_FREEING_STEPS = 32;
+  private static final int MAX_GAP_STEPS = 128;
 
   private final Tables tables;
   private final LatestVersion latest;
@@ -48,6 +54,7 @@ final class MultiVersionStore implements NamespaceStore {
   /** Published versions whose predecessors may still have readers. */
   private final ArrayDeque<Version> unreclaimedVersions = new ArrayDeque<>();
 
+  private final @Nullable FreeListRebuild freeListRebuild;
   private volatile long usedBytes;
 
   MultiVersionStore(LatestVersion latest, long txid) {
@@ -61,6 +68,8 @@ final class MultiVersionStore implements NamespaceStore {
     retention = new SnapshotRetention(tables, latest.allocator);
     memoryUsage = new LatestMemoryUsage(latest, registry);
     usedBytes = latest.getUsedBytes();
+    freeListRebuild =
+        tables.heap.hasRetainedGaps() ? new FreeListRebuild(tables.heap, pinSnapshot()) : null;
   }
 
   @Override
@@ -142,6 +151,16 @@ final class MultiVersionStore implements NamespaceStore {
       registry.checkOpen();
       reclaimMemory();
     }
+    for (int step = 0; step < MAX_GAP_STEPS && tables.heap.hasRetainedGaps(); step++) {
+      registry.checkOpen();
+      tables.heap.freeRetainedGaps();
+      usedBytes = latest.getUsedBytes();
+    }
+  }
+
+  @Override
+  public void rebuildFreeLists(int threadCount) throws IOException {
+    Objects.requireNonNull(freeListRebuild, "The tables are not retained").markNodes(threadCount);
   }
 
   @Override
@@ -235,6 +254,7 @@ final class MultiVersionStore implements NamespaceStore {
 
   @Override
   public void close() {
+    Optional.ofNullable(freeListRebuild).ifPresent(FreeListRebuild::close);
     registry.closeStore();
   }
 
@@ -269,6 +289,7 @@ final class MultiVersionStore implements NamespaceStore {
       tables.openFiles.reclaimRevisions(version.number());
     }
     retention.drainReleasedSnapshots();
+    tables.heap.freeRetainedGaps();
     usedBytes = latest.getUsedBytes();
   }
 }

@@ -12,6 +12,7 @@ import io.qjfs.store.snapshot.StoreRestartPoint;
 import io.qjfs.store.table.Tables;
 import io.qjfs.store.tree.NamespacePrefetcher;
 import io.qjfs.store.version.NamespaceReader;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Set;
@@ -128,6 +129,14 @@ public interface NamespaceStore extends AutoCloseable {
 
   /** Pins the published version for the next process. {@code rowLog} must be empty. */
   StoreRestartPoint pinRestartPoint(RecordLog rowLog);
+
+  /**
+   * Finds the free space between retained nodes, which later publications then free. Until then,
+   * new nodes use new memory. Any thread, once, and only for a store of {@link #newRetainedLoader}.
+   *
+   * @throws IOException if a tree is damaged or the store is closed
+   */
+  void rebuildFreeLists(int threadCount) throws IOException;
 
   /** Returns where the tables are. Any thread. */
   RegionSource getRegions();

@@ -104,6 +104,7 @@ public final class StoreLoader implements NamespaceLoader {
     lock.writeLock().lock();
     try {
       isAcceptingChunks = false;
+      builder.close();
       if (ownsTables) {
         tables.close();
       }

@@ -11,6 +11,7 @@ import io.qjfs.common.memory.RetainedMemory;
 import io.qjfs.common.memory.TestProcess;
 import io.qjfs.store.StoreFixtures.Chunk;
 import io.qjfs.store.heap.NodeHeap;
+import io.qjfs.store.heap.NodeReferences;
 import io.qjfs.store.inode.BlockListener;
 import io.qjfs.store.inode.NamespaceView;
 import io.qjfs.store.snapshot.NamespaceSnapshot;
@@ -23,6 +24,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -87,9 +89,59 @@ class RestartPointModelTest {
     }
   }
 
+  @ParameterizedTest(name = "seed={0}")
+  @ValueSource(longs = {1, 2, 3, 4})
+  void freeListsAreRebuiltAfterSeveralRestartsAndBesideChanges(long seed) throws Exception {
+    var random = new Random(seed);
+    var generator = new RandomEditGenerator(random);
+    for (int round = 0; round < 6; round++) {
+      do {
+        Point point = createPoint();
+        runChanges(random, generator);
+        restartWithoutFreeLists(point, () -> {});
+        model.assertMatches(store.getLatestView());
+        runChanges(random, generator);
+      } while (random.nextBoolean());
+      var rebuild =
+          new FutureTask<>(
+              () -> {
+                store.rebuildFreeLists(2);
+                return true;
+              });
+      Thread.ofPlatform().start(rebuild);
+      runChanges(random, generator);
+      rebuild.get();
+      runChanges(random, generator);
+      StoreFixtures.commitVersion(store);
+      publishedModel = model.copyModel();
+      freeRetainedGaps();
+
+      model.assertMatches(store.getLatestView());
+      assertOnlyReachableNodesAreAllocated();
+    }
+  }
+
+  @Test
+  void rebuildMakesEveryRetainedGapReusable() throws IOException {
+    var random = new Random(1);
+    var generator = new RandomEditGenerator(random);
+    for (int i = 0; i < 10; i++) {
+      runChanges(random, generator);
+    }
+    restartAt(createPoint(), () -> {});
+    NodeHeap heap = getHeap();
+    long topGranule = heap.getTopGranule();
+
+    while (heap.getUsedBytes() < NodeReferences.toBytes((int) topGranule - 1)) {
+      int _ = heap.allocateBytes(1);
+    }
+
+    assertThat(heap.getTopGranule()).isEqualTo(topGranule);
+  }
+
   @Test
   void restartKeepsNodesOnBothSidesOfATierBoundary() throws IOException {
-    NodeHeap heap = ((LatestVersion) store.getLatestView()).tables.heap;
+    NodeHeap heap = getHeap();
     long tierEnd = 1L << 31;
     heap.skipTo(tierEnd - 64);
     var random = new Random(1);
@@ -170,6 +222,22 @@ class RestartPointModelTest {
   }
 
   private void restartAt(Point point, Runnable actionAfterKill) throws IOException {
+    restartWithoutFreeLists(point, actionAfterKill);
+    store.rebuildFreeLists(2);
+    freeRetainedGaps();
+  }
+
+  private void freeRetainedGaps() {
+    do {
+      store.freeRetainedMemory();
+    } while (getHeap().hasRetainedGaps());
+  }
+
+  private NodeHeap getHeap() {
+    return ((LatestVersion) store.getLatestView()).tables.heap;
+  }
+
+  private void restartWithoutFreeLists(Point point, Runnable actionAfterKill) throws IOException {
     RetainedMemory memory =
         process.restart(
             () -> {

@@ -49,8 +49,8 @@ final class CopiedNodes {
     for (StorageNode node : this.nodes) {
       ReportedProcess process = node.getReports().findReportedProcess();
       if (process != null
-          && node.isLive()
-          && !node.mayHaveUnreportedReplicas()
+          && node.isResponsive()
+          && node.getReports().isTracked()
           && !node.getHeartbeats().isOverdue(timeMillis)
           && node.hasSingleParity()) {
         isCurrentByIndex[node.getIndex()] = true;
@@ -70,6 +70,10 @@ final class CopiedNodes {
   /** Returns the number of live nodes that are not current. */
   int getOmittedCount() {
     return Math.max(0, liveCount - processes.size());
+  }
+
+  boolean isCurrent(StorageNode node) {
+    return isCurrentByIndex[node.getIndex()];
   }
 
   boolean hasAllOf(List<StorageNode> currentNodes) {
@@ -104,6 +108,11 @@ final class CopiedNodes {
             (int) RowFormat.clearParities(code));
       }
     }
+  }
+
+  /** Like {@link #filterWord}, for one code. Returns 0 if its replica is omitted. */
+  int filterCode(int code) {
+    return isCurrentByIndex[RowFormat.getNodeIndex(code)] ? (int) RowFormat.clearParities(code) : 0;
   }
 
   private long removeCodes(long word) {

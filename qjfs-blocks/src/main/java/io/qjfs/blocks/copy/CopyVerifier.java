@@ -36,6 +36,6 @@ public final class CopyVerifier {
         .map(StorageNode::getReports)
         .filter(reports -> reports.isRegistrationCopied() && !reports.isReportRequired())
         .limit(NODES_PER_INTERVAL)
-        .forEach(NodeReportState::requireReport);
+        .forEach(NodeReportState::requireProof);
   }
 }

@@ -61,7 +61,7 @@ public record IndexCopies(
   }
 
   public IndexRestartPoint newRestartPoint(RecordLog undoLog, RecordLog eventLog) {
-    return new IndexRestartPoint(source, reports, undoLog, eventLog);
+    return new IndexRestartPoint(this, undoLog, eventLog);
   }
 
   /** Starts to take over the index of the previous process, instead of filling it. */

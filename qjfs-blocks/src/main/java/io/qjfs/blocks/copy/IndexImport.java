@@ -103,7 +103,7 @@ public final class IndexImport implements ChunkSink, AutoCloseable {
   public void acceptChunk(int chunkType, ByteBuffer chunk) throws IOException {
     ByteBuffer input = chunk.slice().order(ByteOrder.LITTLE_ENDIAN);
     RowImporter importer =
-        Objects.requireNonNullElseGet(idleImporters.poll(), this::createImporter);
+        Objects.requireNonNullElseGet(idleImporters.poll(), () -> createImporter(true));
     switch (chunkType) {
       case CopyFormat.PAGE_CHUNK -> {
         while (input.hasRemaining()) {
@@ -127,7 +127,18 @@ public final class IndexImport implements ChunkSink, AutoCloseable {
    * @param expectedBlockCount the number of blocks in the namespace of the pinned version
    */
   public void finishImport(long expectedBlockCount) throws IOException {
-    RowImporter undoImporter = addImporter();
+    idleImporters.add(applyUndoLog());
+    idleImporters.forEach(importer -> importer.publishTotals(applier));
+    verifyBlocks(
+        index.getBlockCount(),
+        expectedBlockCount,
+        idleImporters.stream().mapToLong(RowImporter::getIdDigest).sum());
+    adoptHeader();
+  }
+
+  /** Returns the importer that has summed the differences. */
+  RowImporter applyUndoLog() {
+    RowImporter undoImporter = createImporter(false);
     var nodes = selectNodes();
     undoLog.forEachBlock(
         index,
@@ -135,16 +146,21 @@ public final class IndexImport implements ChunkSink, AutoCloseable {
           nodes.filterReplicas(block);
           undoImporter.restoreBlock(block);
         });
+    return undoImporter;
+  }
 
-    idleImporters.forEach(importer -> importer.publishTotals(applier));
+  void verifyBlocks(long blockCount, long expectedBlockCount, long idDigest) throws IOException {
     // Every replica of a block that the index lacks would be deleted as an orphan.
-    long idDigest = idleImporters.stream().mapToLong(RowImporter::getIdDigest).sum();
-    if (idDigest != expectedIdDigest || index.getBlockCount() != expectedBlockCount) {
+    if (idDigest != expectedIdDigest || blockCount != expectedBlockCount) {
       throw new IOException(
           "The copied index differs from the namespace: blockCount=%d, expected %d; idDigest=%x, expected %x"
-              .formatted(index.getBlockCount(), expectedBlockCount, idDigest, expectedIdDigest));
+              .formatted(blockCount, expectedBlockCount, idDigest, expectedIdDigest));
     }
-    updates.addToIdDigest(idDigest);
+  }
+
+  /** Adopts the digest and the registrations. */
+  void adoptHeader() {
+    updates.addToIdDigest(expectedIdDigest);
     if (coverage.usesStoredLocations()) {
       return;
     }
@@ -154,15 +170,8 @@ public final class IndexImport implements ChunkSink, AutoCloseable {
     }
   }
 
-  private RowImporter createImporter() {
-    return new RowImporter(registry, index, wrapValues);
-  }
-
-  /** Returns an importer whose sums {@link #finishImport} includes. */
-  RowImporter addImporter() {
-    RowImporter importer = createImporter();
-    idleImporters.add(importer);
-    return importer;
+  RowImporter createImporter(boolean isSequential) {
+    return new RowImporter(registry, index, wrapValues, isSequential);
   }
 
   BlockUndoLog getUndoLog() {

@@ -41,6 +41,8 @@ public final class IndexPin implements IndexUpdateQueue.BlockPreserver, AutoClos
   interface UndoSink {
     void addBlock(BlockRecord block);
 
+    default void addNewBlock(long blockId) {}
+
     long getSizeBytes();
   }
 
@@ -77,6 +79,11 @@ public final class IndexPin implements IndexUpdateQueue.BlockPreserver, AutoClos
       nodes.filterReplicas(block);
       undoLog.addBlock(block);
     }
+  }
+
+  @Override
+  public void recordAddition(long blockId) {
+    undoLog.addNewBlock(blockId);
   }
 
   @Override

@@ -1,7 +1,6 @@
 package io.qjfs.blocks.copy;
 
 import io.qjfs.blocks.format.BlockRecord;
-import io.qjfs.blocks.report.ReportScheduler;
 import io.qjfs.common.memory.RecordLog;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -12,24 +11,29 @@ import java.nio.ByteBuffer;
  * order.
  */
 public final class IndexRestartPoint implements AutoCloseable {
+  // The record types of the undo log.
+  static final int CHANGED_BLOCK = 0;
+  static final int NEW_BLOCK = 1;
+
+  private final IndexCopies copies;
   private final IndexPin.Source source;
-  private final ReportScheduler reports;
   private final RecordLog eventLog;
   private final IndexPin pin;
+  private final long firstInvalidationCount;
 
   /** The caller owns both empty logs. */
-  public IndexRestartPoint(
-      IndexPin.Source source, ReportScheduler reports, RecordLog undoLog, RecordLog eventLog) {
-    this.source = source;
-    this.reports = reports;
+  IndexRestartPoint(IndexCopies copies, RecordLog undoLog, RecordLog eventLog) {
+    this.copies = copies;
+    source = copies.source();
     this.eventLog = eventLog;
+    firstInvalidationCount = source.registry().getEventLog().getInvalidationCount();
     pin = new IndexPin(source, new LoggedBlocks(undoLog));
   }
 
   /** From its return, each acknowledged report is either in the rows or in the event log. */
   public void beginLogging() throws IOException {
     source.registry().getEventLog().addLog(eventLog);
-    source.accessIndex(reports::logDeferredReplicas);
+    source.accessIndex(copies.reports()::logDeferredReplicas);
     pin.listNodes();
   }
 
@@ -40,13 +44,18 @@ public final class IndexRestartPoint implements AutoCloseable {
 
   /** Returns whether a later point would keep the locations of considerably more nodes. */
   public boolean lacksManyNodes() {
+    long invalidationCount =
+        source.registry().getEventLog().getInvalidationCount() - firstInvalidationCount;
     return IndexAdoption.isLargeShare(
-        pin.getNodes().getOmittedCount(), source.registry().getNodes().size());
+        pin.getNodes().getOmittedCount() + invalidationCount, source.registry().getNodes().size());
   }
 
   public ByteBuffer encodeHeader() throws IOException {
     byte[] importHeader = pin.encodeHeader();
-    return CopyFormat.allocateBuffer(Long.BYTES + Integer.BYTES + importHeader.length)
+    IndexTotals totals = IndexTotals.collectTotals(copies);
+    int sizeBytes = totals.getSizeBytes() + Long.BYTES + Integer.BYTES + importHeader.length;
+    return totals
+        .writeTo(CopyFormat.allocateBuffer(sizeBytes))
         .putLong(pin.getLastBlockId())
         .putInt(pin.getNodes().getOmittedCount())
         .put(importHeader)
@@ -70,7 +79,13 @@ public final class IndexRestartPoint implements AutoCloseable {
     @Override
     public synchronized void addBlock(BlockRecord block) {
       entry = CopyFormat.writeEntry(block, entry.clear());
-      log.acceptChunk(0, entry.flip());
+      log.acceptChunk(CHANGED_BLOCK, entry.flip());
+    }
+
+    @Override
+    public synchronized void addNewBlock(long blockId) {
+      entry = CopyFormat.ensureRemaining(entry.clear(), Long.BYTES);
+      log.acceptChunk(NEW_BLOCK, entry.putLong(blockId).flip());
     }
 
     /** The logs of restart points are outside the memory limit, and renewed when they grow. */

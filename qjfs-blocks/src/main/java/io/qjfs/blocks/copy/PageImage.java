@@ -61,7 +61,7 @@ final class PageImage {
    */
   void readPage(long firstSlot, long lastBlockId, CopiedNodes nodes, LongConsumer otherSlots) {
     int arrayCount = table.getHighWrapCounts().getArrayCount();
-    long pageAddress = table.getRowAddress(firstSlot);
+    long pageAddress = table.getPageAddress(firstSlot);
     NativeMemory.getBytes(pageAddress, bytes, 0, ROWS_BYTES);
     VarHandle.fullFence();
     table.getHighWrapCounts().readPage(firstSlot, rows.wrapNumbers);
@@ -81,44 +81,6 @@ final class PageImage {
       encodeWrapNumbers();
       output.put((byte) 0).put(bytes);
     }
-  }
-
-  /**
-   * Does to a retained page, in place, what {@link #readPage} and {@link #writePage} do to a copied
-   * one, and releases its locks. No other thread accesses the page.
-   *
-   * @param otherRows receives the indexes of the kept rows that are incomplete or have a record
-   * @return their number
-   */
-  int adoptPage(long firstSlot, long lastBlockId, CopiedNodes nodes, int[] otherRows) {
-    table.getHighWrapCounts().readPage(firstSlot, rows.wrapNumbers);
-    int otherCount = 0;
-    long address = table.getRowAddress(firstSlot);
-    for (int rowIndex = 0; rowIndex < BlockTable.PAGE_SLOTS; address += Long.BYTES) {
-      long extensionsAddress = address + BlockTable.EXTENSIONS_OFFSET;
-      if (NativeMemory.getLong(extensionsAddress) < 0) {
-        SpinLocks.unlockWord(extensionsAddress);
-      }
-      for (; address < extensionsAddress; address += Long.BYTES, rowIndex++) {
-        long word = NativeMemory.getLong(address);
-        if (word == 0 || getBlockId(firstSlot, rowIndex, word) > lastBlockId) {
-          if (word != 0 || rows.wrapNumbers[rowIndex] >= highIdBits.length - 1) {
-            freeRow(firstSlot, rowIndex, address);
-          }
-        } else if (RowFormat.isCompleteRow(word)) {
-          NativeMemory.putLong(address, nodes.filterWord(word));
-        } else {
-          otherRows[otherCount++] = rowIndex;
-        }
-      }
-    }
-    return otherCount;
-  }
-
-  /** A wrap number that was assigned after the restart point will get another value. */
-  private void freeRow(long firstSlot, int rowIndex, long rowAddress) {
-    NativeMemory.putLong(rowAddress, 0);
-    table.getHighWrapCounts().writeNumber(firstSlot + rowIndex, 0);
   }
 
   private void decodeWrapNumbers() {

@@ -14,11 +14,11 @@ import io.qjfs.blocks.index.BlockIndex;
 import io.qjfs.blocks.index.InlineRows;
 import io.qjfs.blocks.index.ReplicaChecksums;
 import io.qjfs.blocks.node.NodeRegistry;
+import io.qjfs.blocks.node.StorageNode;
 import io.qjfs.blocks.table.BlockTable;
 import io.qjfs.blocks.wire.ReplicaState;
 import io.qjfs.common.memory.NativeMemory;
 import java.nio.ByteBuffer;
-import java.util.Arrays;
 import java.util.Objects;
 
 /**
@@ -35,7 +35,8 @@ final class RowImporter {
   private final NodeRegistry registry;
   private final BlockIndex index;
   private final BlockTable table;
-  final PageImage image;
+  private final PageImage image;
+  private final boolean isSequential;
   private final BlockRecord block = new BlockRecord();
   private final long[] entryCounts;
   private final long[] checksums;
@@ -43,7 +44,9 @@ final class RowImporter {
   private long idDigest;
   private long requiredReplicaCount;
 
-  RowImporter(NodeRegistry registry, BlockIndex index, int[] wrapValues) {
+  /** {@code isSequential}: whether most consecutive rows are in the same checksum range. */
+  RowImporter(NodeRegistry registry, BlockIndex index, int[] wrapValues, boolean isSequential) {
+    this.isSequential = isSequential;
     this.registry = registry;
     this.index = index;
     table = index.getTable();
@@ -65,7 +68,7 @@ final class RowImporter {
   }
 
   /** Counts the complete rows without a record in the page that {@link #image} has last handled. */
-  void countInlineRows(long firstSlot) {
+  private void countInlineRows(long firstSlot) {
     int rowCount = 0;
 
     for (int startIndex = 0; startIndex < BlockTable.PAGE_SLOTS; startIndex += RUN_SLOTS) {
@@ -114,7 +117,9 @@ final class RowImporter {
   private void countBlock(long blockId, int replication) {
     idDigest += IndexUpdateQueue.hashBlockId(blockId);
     requiredReplicaCount += replication;
-    selectRange(blockId);
+    if (isSequential) {
+      selectRange(blockId);
+    }
   }
 
   private void selectRange(long blockId) {
@@ -156,6 +161,9 @@ final class RowImporter {
         ReplicaChecksums.hashReplica(row.blockId, row.getBlockStamp(), row.getLength(), FINALIZED);
     for (int position = 0, code; (code = row.getCode(position)) != 0; position++) {
       countCode(code, hash, entryCounts, checksums);
+      if (!isSequential) {
+        publishChecksum(RowFormat.getNodeIndex(code), ReplicaChecksums.getRangeIndex(row.blockId));
+      }
     }
   }
 
@@ -178,17 +186,11 @@ final class RowImporter {
     }
   }
 
-  /** Counts a retained block of any kind and filters its replicas, or removes it if it is new. */
-  void adoptBlock(long blockId, long lastBlockId, CopiedNodes nodes) {
+  /** Counts a retained block of any kind and filters its replicas. */
+  void adoptBlock(long blockId, CopiedNodes nodes) {
     try {
       if (!index.lockBlock(blockId, block)) {
         throw new IllegalStateException("A retained row cannot be found: blockId=" + blockId);
-      }
-      if (blockId > lastBlockId) {
-        // No count includes its replicas.
-        block.retainCopiedReplicas(_ -> false);
-        index.freeAndUnlock(block);
-        return;
       }
       // Storing the block changes the checksums by the difference from these entries.
       for (Replica replica : block.getReplicas()) {
@@ -199,9 +201,13 @@ final class RowImporter {
                 ReplicaChecksums.getRangeIndex(blockId),
                 ReplicaChecksums.hashEntry(block, replica));
       }
+      int unchangedCount = block.countReplicas(replica -> replica.reportParity == 0);
+      int previousCount = block.getReplicaCount();
       nodes.filterReplicas(block);
       countEntries(block);
-      index.storeAndUnlock(block);
+      if (Math.min(unchangedCount, block.getReplicaCount()) < previousCount) {
+        index.storeAndUnlock(block);
+      }
     } finally {
       index.unlockBlock(block);
     }
@@ -223,14 +229,37 @@ final class RowImporter {
 
   private void publishChecksums() {
     for (int nodeIndex = 1; nodeIndex < checksums.length; nodeIndex++) {
-      index.getChecksums().addToChecksum(nodeIndex, rangeIndex, checksums[nodeIndex]);
+      publishChecksum(nodeIndex, rangeIndex);
     }
-    Arrays.fill(checksums, 0);
+  }
+
+  private void publishChecksum(int nodeIndex, int checksumRange) {
+    index.getChecksums().addToChecksum(nodeIndex, checksumRange, checksums[nodeIndex]);
+    checksums[nodeIndex] = 0;
+  }
+
+  /** Adds the counts of an importer that is no newer than this one, and publishes its checksums. */
+  void takeTotals(RowImporter other) {
+    other.publishChecksums();
+    for (int nodeIndex = 1; nodeIndex < other.entryCounts.length; nodeIndex++) {
+      entryCounts[nodeIndex] += other.entryCounts[nodeIndex];
+    }
+    requiredReplicaCount += other.requiredReplicaCount;
+  }
+
+  void addEntries(StorageNode node, long count) {
+    entryCounts[node.getIndex()] += count;
+  }
+
+  void addRequiredReplicas(long count) {
+    requiredReplicaCount += count;
   }
 
   void publishTotals(BlockEventApplier applier) {
     publishChecksums();
-    registry.getNodes().forEach(node -> node.addReplicas(0, entryCounts[node.getIndex()]));
+    for (int nodeIndex = 1; nodeIndex < entryCounts.length; nodeIndex++) {
+      registry.getNode(nodeIndex).addReplicas(0, entryCounts[nodeIndex]);
+    }
     applier.addRequiredReplicas(requiredReplicaCount);
   }
 }

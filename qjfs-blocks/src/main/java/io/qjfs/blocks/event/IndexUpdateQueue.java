@@ -72,6 +72,9 @@ public final class IndexUpdateQueue implements BlockListener, AutoCloseable {
     /** Precedes each change of a block after the pin. {@code block} is a buffer. Any thread. */
     void preserveBlock(long blockId, BlockRecord block);
 
+    /** Precedes the addition of a block after the pin. */
+    void recordAddition(long blockId);
+
     long getUndoBytes();
   }
 
@@ -345,6 +348,11 @@ public final class IndexUpdateQueue implements BlockListener, AutoCloseable {
     boolean hasRemovals = true;
     while (hasRemovals && index.mayConflict(blockId)) {
       hasRemovals = applyRemovalBatch(changePosition);
+    }
+    for (Pin pin : pins) {
+      if (blockId > pin.lastBlockId()) {
+        pin.preserver().recordAddition(blockId);
+      }
     }
     applier.addBlock(blockId, generationStamp, length, replication, construction);
   }

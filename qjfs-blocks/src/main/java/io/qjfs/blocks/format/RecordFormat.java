@@ -153,6 +153,10 @@ public final class RecordFormat {
     return offset < row.recordSize ? (char) CHAR.get(row.recordBytes, offset) : 0;
   }
 
+  public static int getChar(byte[] bytes, int offset) {
+    return (char) CHAR.get(bytes, offset);
+  }
+
   public static void setChar(byte[] bytes, int offset, int value) {
     CHAR.set(bytes, offset, (char) value);
   }

@@ -48,6 +48,7 @@ public final class BlockIndex implements AutoCloseable {
   private final NodeRegistry registry;
   private final AtomicLong lastBlockId = new AtomicLong();
   private volatile boolean isImported;
+  private volatile boolean isRecounting;
 
   /** Those of the last epoch in which this server was the active. */
   private volatile GenerationStamps stamps = BlockRecord.INITIAL_STAMPS;
@@ -443,6 +444,15 @@ public final class BlockIndex implements AutoCloseable {
   public void beginImport() {
     isImported = true;
     table.beginCounting();
+  }
+
+  /** Returns whether the rows are retained ones that are not yet all counted and verified. */
+  public boolean isRecounting() {
+    return isRecounting;
+  }
+
+  public void setRecounting(boolean isRecounting) {
+    this.isRecounting = isRecounting;
   }
 
   /** Ends the load, while no other thread changes the index. */

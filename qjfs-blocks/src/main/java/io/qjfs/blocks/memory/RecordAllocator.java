@@ -4,7 +4,7 @@ import io.qjfs.common.memory.NativeMemory;
 import io.qjfs.common.memory.NativeRegion;
 import io.qjfs.common.memory.RegionSource;
 import java.util.Arrays;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.Objects;
 import java.util.stream.IntStream;
 
 /**
@@ -42,6 +42,7 @@ public final class RecordAllocator implements AutoCloseable {
   private static final int PREVIOUS_PAGE = 8;
   private static final int NEXT_PAGE = 12;
   private static final int DESCRIPTOR_BYTES = 16;
+  private static final int RESIDENT_PAGE_BYTES = PAGE_BYTES + DESCRIPTOR_BYTES + Character.BYTES;
   private static final int NO_INDEX = -1;
 
   private final LazyRegion pages;
@@ -62,6 +63,16 @@ public final class RecordAllocator implements AutoCloseable {
   private int firstReleasedPage;
   private int lastPage;
   private volatile long usedBytes;
+
+  /** The pages through this one hold retained records, and have no free list yet. */
+  private volatile int lastUnbuiltPage;
+
+  /** A bit for each used handle of those pages. */
+  private final LazyRegion usedHandles =
+      new LazyRegion(RegionSource.PRIVATE, "used-handles", 1L << (HANDLE_BITS - 3));
+
+  /** The part of {@link #usedBytes} that the rebuild is expected to free. */
+  private volatile long reclaimableBytes;
 
   /** {@code regions} holds what a reader needs: the records and their sizes. */
   public RecordAllocator(RegionSource regions) {
@@ -96,7 +107,7 @@ public final class RecordAllocator implements AutoCloseable {
 
   /** Returns the size of the resident pages. */
   public long getUsedBytes() {
-    return usedBytes;
+    return Math.max(0, usedBytes - reclaimableBytes);
   }
 
   /** Returns the handle of a record with arbitrary content. */
@@ -129,6 +140,10 @@ public final class RecordAllocator implements AutoCloseable {
     int sizeClass = getSizeClass(getSizeBytes(handle));
     int[] firstPages = partialPages[shard];
     synchronized (firstPages) {
+      if (page <= lastUnbuiltPage) {
+        NativeMemory.addToLong(getMarkAddress(handle), -(1L << handle));
+        return;
+      }
       int usedCount = getField(page, USED_COUNT);
       if (usedCount == PAGE_BYTES / CLASS_SIZES[sizeClass]) {
         linkPage(firstPages, sizeClass, page);
@@ -183,82 +198,83 @@ public final class RecordAllocator implements AutoCloseable {
     } else {
       throw new IllegalStateException("No page is free for block records: usedBytes=" + usedBytes);
     }
-    usedBytes += PAGE_BYTES + DESCRIPTOR_BYTES + Character.BYTES;
+    usedBytes += RESIDENT_PAGE_BYTES;
     return page;
   }
 
-  /** Starts to rebuild this unused allocator around the records of the previous process. */
-  public Rebuilder beginRebuild() {
-    pages.ensureReserved();
-    return new Rebuilder();
+  /**
+   * Takes over the pages of the previous process in this unused allocator. Until {@link
+   * #finishRebuild}, new records get new pages, and a retained one is marked before it is freed.
+   *
+   * @param estimatedBytes replaces the size of those pages until then
+   */
+  public synchronized void beginRebuild(long estimatedBytes) {
+    // A page has a size from its first use on.
+    while (lastPage + 1L < PAGE_LIMIT && getSizeBytes((lastPage + 1L) << INDEX_BITS) != 0) {
+      lastPage++;
+    }
+    pages.ensureReserved().truncateAt((lastPage + 1L) * PAGE_BYTES);
+    usedHandles.ensureReserved().populatePrefix(((long) lastPage << INDEX_BITS) / Byte.SIZE);
+    usedBytes = (long) lastPage * RESIDENT_PAGE_BYTES;
+    reclaimableBytes = Math.max(0, usedBytes - estimatedBytes);
+    lastUnbuiltPage = lastPage;
   }
 
-  /** Learns which retained records are in use, and frees all others. */
-  public final class Rebuilder implements AutoCloseable {
-    private final NativeRegion usedHandles = NativeRegion.reserveSparse(1L << (HANDLE_BITS - 3));
-    private final AtomicInteger lastUsedPage = new AtomicInteger();
-
-    private Rebuilder() {}
-
-    /** Thread-safe. Until the end, a page's {@code NEXT_PAGE} is its shard plus 1. */
-    public void markRecord(int shard, long handle) {
-      int page = (int) (handle >>> INDEX_BITS);
-      if (getField(page, NEXT_PAGE) == 0) {
-        setField(page, NEXT_PAGE, shard + 1);
-        lastUsedPage.accumulateAndGet(page, Math::max);
-      }
-      // One row refers to each record, so the bit is clear.
-      NativeMemory.addToLong(getWordAddress(handle), 1L << handle);
+  /** Keeps a retained record. Until its page is rebuilt, {@code NEXT_PAGE} is the shard plus 1. */
+  public void markRecord(int shard, long handle) {
+    int page = (int) (handle >>> INDEX_BITS);
+    Objects.checkIndex(page - 1, lastUnbuiltPage);
+    if (getField(page, NEXT_PAGE) == 0) {
+      setField(page, NEXT_PAGE, shard + 1);
     }
+    // One row refers to each record, so the bit is clear.
+    NativeMemory.addToLong(getMarkAddress(handle), 1L << handle);
+  }
 
-    /** Requires that no other thread uses the allocator. */
-    public void freeUnmarkedRecords() {
-      synchronized (RecordAllocator.this) {
-        lastPage = lastUsedPage.get();
-        usedBytes = (long) lastPage * (PAGE_BYTES + DESCRIPTOR_BYTES + Character.BYTES);
+  /** Frees the retained records that are not marked. Follows the last {@link #markRecord}. */
+  public void finishRebuild() {
+    for (int page = lastUnbuiltPage; page > 0; page--) {
+      int[] firstPages = partialPages[Math.max(0, getField(page, NEXT_PAGE) - 1)];
+      synchronized (firstPages) {
+        rebuildPage(page, firstPages);
+        lastUnbuiltPage = page - 1;
       }
-      pages.truncateAt((lastUsedPage.get() + 1L) * PAGE_BYTES);
-      for (int page = 1; page <= lastUsedPage.get(); page++) {
-        int shard = getField(page, NEXT_PAGE) - 1;
-        if (shard < 0) {
-          freePage(page);
-        } else {
-          rebuildPage(page, shard);
+    }
+    reclaimableBytes = 0;
+    usedHandles.close();
+  }
+
+  private void rebuildPage(int page, int[] firstPages) {
+    long firstHandle = (long) page << INDEX_BITS;
+    int recordCount = PAGE_BYTES / getSizeBytes(firstHandle);
+    int usedCount = 0;
+    for (int startIndex = 0; startIndex < recordCount; startIndex += Long.SIZE) {
+      usedCount += Long.bitCount(NativeMemory.getLong(getMarkAddress(firstHandle + startIndex)));
+    }
+    setField(page, USED_COUNT, usedCount);
+    if (usedCount == 0) {
+      freePage(page);
+      return;
+    }
+    int freedIndex = NO_INDEX;
+    for (int startIndex = 0; startIndex < recordCount; startIndex += Long.SIZE) {
+      long freeBits = ~NativeMemory.getLong(getMarkAddress(firstHandle + startIndex));
+      for (; freeBits != 0; freeBits &= freeBits - 1) {
+        int index = startIndex + Long.numberOfTrailingZeros(freeBits);
+        if (index < recordCount) {
+          NativeMemory.putInt(getAddress(firstHandle + index), freedIndex);
+          freedIndex = index;
         }
       }
     }
-
-    private void rebuildPage(int page, int shard) {
-      long firstHandle = (long) page << INDEX_BITS;
-      int recordCount = PAGE_BYTES / getSizeBytes(firstHandle);
-      int usedCount = recordCount;
-      int freedIndex = NO_INDEX;
-      for (int startIndex = 0; startIndex < recordCount; startIndex += Long.SIZE) {
-        long freeBits = ~NativeMemory.getLong(getWordAddress(firstHandle + startIndex));
-        for (; freeBits != 0; freeBits &= freeBits - 1) {
-          int index = startIndex + Long.numberOfTrailingZeros(freeBits);
-          if (index < recordCount) {
-            NativeMemory.putInt(getAddress(firstHandle + index), freedIndex);
-            freedIndex = index;
-            usedCount--;
-          }
-        }
-      }
-      setField(page, USED_COUNT, usedCount);
-      setField(page, FIRST_FREED_INDEX, freedIndex);
-      if (freedIndex != NO_INDEX) {
-        linkPage(partialPages[shard], getSizeClass(getSizeBytes(firstHandle)), page);
-      }
+    setField(page, FIRST_FREED_INDEX, freedIndex);
+    if (freedIndex != NO_INDEX) {
+      linkPage(firstPages, getSizeClass(getSizeBytes(firstHandle)), page);
     }
+  }
 
-    private long getWordAddress(long handle) {
-      return usedHandles.getAddress() + handle / Long.SIZE * Long.BYTES;
-    }
-
-    @Override
-    public void close() {
-      usedHandles.close();
-    }
+  private long getMarkAddress(long handle) {
+    return usedHandles.getAddress() + handle / Long.SIZE * Long.BYTES;
   }
 
   private synchronized void freePage(int page) {
@@ -269,7 +285,7 @@ public final class RecordAllocator implements AutoCloseable {
     pages.ensureReserved().releasePages((long) page * PAGE_BYTES, PAGE_BYTES);
     setField(page, NEXT_PAGE, firstReleasedPage);
     firstReleasedPage = page;
-    usedBytes -= PAGE_BYTES + DESCRIPTOR_BYTES + Character.BYTES;
+    usedBytes -= RESIDENT_PAGE_BYTES;
   }
 
   private int getField(int page, int fieldOffset) {
@@ -285,6 +301,7 @@ public final class RecordAllocator implements AutoCloseable {
   @Override
   public void close() {
     pages.close();
+    usedHandles.close();
     descriptors.close();
     recordSizes.close();
   }

@@ -8,6 +8,7 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 
 /**
@@ -29,6 +30,8 @@ public final class NodeEventLog {
                   .order(ByteOrder.LITTLE_ENDIAN));
 
   private final List<RecordLog> logs = new CopyOnWriteArrayList<>();
+
+  private final AtomicLong invalidationCount = new AtomicLong();
 
   /** Receives the events of a log. */
   public interface Listener {
@@ -54,7 +57,13 @@ public final class NodeEventLog {
 
   /** States that the node's rows and logged reports may no longer add up to its replicas. */
   public void logInvalidation(int nodeIndex) {
+    invalidationCount.incrementAndGet();
     appendRecord(INVALIDATION, beginRecord(nodeIndex));
+  }
+
+  /** Counts a node several times for one report. */
+  public long getInvalidationCount() {
+    return invalidationCount.get();
   }
 
   /** Follows the application of an incremental report's batch, and precedes its reply. */

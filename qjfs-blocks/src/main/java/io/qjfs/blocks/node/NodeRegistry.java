@@ -190,6 +190,7 @@ public final class NodeRegistry {
   private @Nullable StorageNode reuseNode(long key) {
     for (StorageNode node : getNodes()) {
       if (!node.isLive()
+          && !node.isCountEstimated()
           && node.getEntryCount() == 0
           && node.getReports().deferredReplicas.getMinBlockId() == Long.MAX_VALUE) {
         if (node.hasLocation()) {

@@ -37,6 +37,10 @@ public final class NodeReportState {
   private volatile boolean hasReported;
   private volatile boolean hasEverReported;
   private volatile boolean isReportRequired;
+
+  /** Whether only a proof needs the required report, so that the locations count as complete. */
+  private boolean isReportOnlyForProof;
+
   private volatile boolean isRegistrationCopied;
   private volatile boolean isCopyUsable;
   private volatile boolean hasExpiredTarget;
@@ -70,11 +74,11 @@ public final class NodeReportState {
   }
 
   /**
-   * Returns null until the registered process has sent a full report, and from the request of
-   * another until its last RPC has been applied.
+   * Returns null until the registered process has sent a full report, and from {@link
+   * #requireReport} or the first RPC of another until its last one has been applied.
    */
   public synchronized @Nullable ReportedProcess findReportedProcess() {
-    boolean isReportPending = isReportRequired || partialReport != null;
+    boolean isReportPending = (isReportRequired && !isReportOnlyForProof) || partialReport != null;
     return registeredClientId != null
             && processId != null
             && process.hasReported()
@@ -147,9 +151,19 @@ public final class NodeReportState {
 
   /** Asks for a full report ahead of the node's own schedule. */
   public synchronized void requireReport() {
-    if (!isReportRequired) {
+    if (!isReportRequired || isReportOnlyForProof) {
       invalidationListener.run();
     }
+    isReportRequired = true;
+    isReportOnlyForProof = false;
+  }
+
+  /**
+   * Like {@link #requireReport}, if nothing suggests that the locations are wrong. A copy and a
+   * restart keep them.
+   */
+  public synchronized void requireProof() {
+    isReportOnlyForProof |= !isReportRequired;
     isReportRequired = true;
   }
 
@@ -215,6 +229,7 @@ public final class NodeReportState {
     isRegistrationCopied = false;
     hasReported = false;
     isReportRequired = false;
+    isReportOnlyForProof = false;
   }
 
   public synchronized void recordHeartbeat() {
@@ -255,6 +270,7 @@ public final class NodeReportState {
     isExact = true;
     partialReport = new PartialReport(header.reportId(), header.leaseId(), new BitSet());
     isReportRequired = header.leaseId() != 0 && header.leaseId() != leaseId;
+    isReportOnlyForProof = false;
     return true;
   }
 

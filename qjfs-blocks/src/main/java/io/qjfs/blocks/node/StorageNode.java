@@ -69,6 +69,7 @@ public final class StorageNode {
   private volatile AdminState adminState = AdminState.NORMAL;
   private volatile boolean isForgotten;
   private volatile boolean isSilent;
+  private volatile boolean isCountEstimated;
 
   public StorageNode(
       int index, long key, AtomicLongArray entryCounts, LocationTable locationTable) {
@@ -342,9 +343,19 @@ public final class StorageNode {
     return getEntryCount() - getOmittedReplicaCount();
   }
 
-  /** Returns whether every index entry has the current parity. */
+  /** Returns whether the count of parity 0 and the checksums await a recount of retained rows. */
+  public boolean isCountEstimated() {
+    return isCountEstimated;
+  }
+
+  public void setCountEstimated(boolean isCountEstimated) {
+    this.isCountEstimated = isCountEstimated;
+  }
+
+  /** Returns whether every index entry is known to have the current parity. */
   public boolean hasSingleParity() {
-    return getEntryCount(1 - reportParity) == 0;
+    int otherParity = 1 - reportParity;
+    return !(isCountEstimated && otherParity == 0) && getEntryCount(otherParity) == 0;
   }
 
   /**

@@ -346,7 +346,7 @@ public final class DeletionPolicy {
   public static void requestVerification(StorageNode node, long epoch) {
     NodeReportState reports = node.getReports();
     if (!reports.isVerifiedIn(epoch) && reports.isTracked() && !reports.isReportRequired()) {
-      reports.requireReport();
+      reports.requireProof();
     }
   }
 

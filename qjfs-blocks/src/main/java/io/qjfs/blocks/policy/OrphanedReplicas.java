@@ -4,6 +4,7 @@ import io.qjfs.blocks.node.DeletionQueue;
 import io.qjfs.blocks.node.DeletionRate;
 import io.qjfs.blocks.node.StorageNode;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 
 /**
  * Replicas of blocks whose removal is committed. Block IDs never repeat, so deleting them is safe
@@ -12,9 +13,12 @@ import java.util.concurrent.atomic.AtomicLong;
 public final class OrphanedReplicas {
   private final RetainedBlocks retainedBlocks;
   private final long maxCount;
+  private final BooleanSupplier isIndexUnverified;
   private final AtomicLong queuedCount = new AtomicLong();
 
-  public OrphanedReplicas(RetainedBlocks retainedBlocks, long maxCount) {
+  public OrphanedReplicas(
+      RetainedBlocks retainedBlocks, long maxCount, BooleanSupplier isIndexUnverified) {
+    this.isIndexUnverified = isIndexUnverified;
     this.retainedBlocks = retainedBlocks;
     this.maxCount = maxCount;
   }
@@ -34,6 +38,10 @@ public final class OrphanedReplicas {
 
   /** Passes on the deletions for one heartbeat reply. */
   public void drainReplicas(StorageNode node, DeletionQueue.Sink sink) {
+    // A damaged index could lack a block that the namespace has.
+    if (isIndexUnverified.getAsBoolean()) {
+      return;
+    }
     DeletionRate rate = node.getDeletionRate();
     int count = node.getDeletions().drainDeletions(rate.advanceLimit(), sink);
     rate.recordCommands(count);

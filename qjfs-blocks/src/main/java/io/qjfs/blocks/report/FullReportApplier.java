@@ -119,6 +119,7 @@ public final class FullReportApplier implements AutoCloseable {
     SortedReport report = collectedReports.get(node);
     boolean isUnknownNode = node.getEntryCount() == 0 && !node.getReports().hasEverReported();
     if (report == null
+        || node.isCountEstimated()
         || !node.hasSingleParity()
         || isUnknownNode
         || node.getEntryCount() < minChecksumReplicas) {

@@ -13,9 +13,14 @@ import io.qjfs.common.memory.RegionSource;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.lang.invoke.VarHandle;
+import java.util.Arrays;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Off-heap rows of 85 bits, indexed by slot: a 64-bit word and a 21-bit extension.
@@ -33,7 +38,7 @@ public final class BlockTable implements RowTable, AutoCloseable {
   /** Slots that share one occupancy counter. */
   public static final int PAGE_SLOTS = 1536;
 
-  static final int GROUP_SLOTS = 3;
+  public static final int GROUP_SLOTS = 3;
   public static final int GROUP_BYTES = 32;
   public static final int MIN_ROW_BYTES = GROUP_BYTES / GROUP_SLOTS;
   public static final int EXTENSIONS_OFFSET = 24;
@@ -42,27 +47,58 @@ public final class BlockTable implements RowTable, AutoCloseable {
   private static final VarHandle INT = ValueLayout.JAVA_INT.varHandle();
 
   private final NativeRegion rowRegion;
-  private final NativeRegion pageRegion =
-      NativeRegion.reserve(getPageOffset(BlockIds.SLOT_COUNT + PAGE_SLOTS));
+  private final NativeRegion pageRegion;
 
   /** Preceded by one group that stays free. */
   private final long baseAddress;
 
-  private final MemorySegment pageCounts = pageRegion.getSegment();
+  private final MemorySegment pageCounts;
   private final WrapCountColumn highWrapCounts;
   private final AtomicLong slotLimit = new AtomicLong();
   private final LongAdder usedSlotCount = new LongAdder();
   private volatile boolean isCounting;
 
+  /** Null unless some retained rows may still await their adoption. */
+  private volatile @Nullable PendingRows pendingRows;
+
+  private @Nullable PendingRows ownedPendingRows;
+
+  /** By page: its retained occupancy, less the rows that have been adopted. */
+  private int[] unconfirmedCounts = new int[0];
+
   public BlockTable(RegionSource regions) {
     rowRegion = regions.openRegion("blocks", getWordOffset(BlockIds.SLOT_COUNT + PAGE_SLOTS));
     baseAddress = rowRegion.getAddress() + GROUP_BYTES;
+    pageRegion = regions.openRegion("page-counts", getPageOffset(BlockIds.SLOT_COUNT + PAGE_SLOTS));
+    pageCounts = pageRegion.getSegment();
     highWrapCounts = new WrapCountColumn(regions);
   }
 
   /** Returns the address of the word of {@code slot}, which identifies its row. */
   public long getRowAddress(long slot) {
+    PendingRows pending = pendingRows;
+    if (pending != null) {
+      adoptGroup(pending, slot);
+    }
+    return getPendingRowAddress(slot);
+  }
+
+  /** Like {@link #getRowAddress}, for a caller that reads the page from {@code firstSlot} on. */
+  public long getPageAddress(long firstSlot) {
+    PendingRows pending = pendingRows;
+    if (pending != null) {
+      pending.adoptUnit(firstSlot / PAGE_SLOTS, null);
+    }
+    return getPendingRowAddress(firstSlot);
+  }
+
+  /** Like {@link #getRowAddress}, but does not adopt a retained row. */
+  public long getPendingRowAddress(long slot) {
     return baseAddress + getWordOffset(slot);
+  }
+
+  private static void adoptGroup(PendingRows pending, long slot) {
+    pending.adoptPart(slot / PAGE_SLOTS, (int) (slot % PAGE_SLOTS) / GROUP_SLOTS);
   }
 
   public static long getWordOffset(long slot) {
@@ -85,7 +121,7 @@ public final class BlockTable implements RowTable, AutoCloseable {
 
   /** Copies the words of the page that starts at {@code firstSlot}. */
   public void copyWords(long firstSlot, long[] words) {
-    long address = getRowAddress(firstSlot);
+    long address = getPageAddress(firstSlot);
     for (int i = 0; i < PAGE_SLOTS; i += GROUP_SLOTS, address += GROUP_BYTES) {
       words[i] = NativeMemory.getLong(address);
       words[i + 1] = NativeMemory.getLong(address + Long.BYTES);
@@ -109,13 +145,18 @@ public final class BlockTable implements RowTable, AutoCloseable {
     long limit = getSlotLimit();
     for (int i = 0; i < count; i++) {
       long slot = BlockIds.getSlot(blockIds[i]);
-      rowAddresses[i] = slot < limit ? getRowAddress(slot) : baseAddress - GROUP_BYTES;
+      rowAddresses[i] = slot < limit ? getPendingRowAddress(slot) : baseAddress - GROUP_BYTES;
     }
     long sum = 0;
     for (int i = 0; i < count; i++) {
       sum += NativeMemory.getLong(rowAddresses[i]);
     }
-    return sum + highWrapCounts.prefetchValues(blockIds, count, limit);
+    sum += highWrapCounts.prefetchValues(blockIds, count, limit);
+    PendingRows pending = pendingRows;
+    for (int i = 0; pending != null && i < count; i++) {
+      adoptGroup(pending, BlockIds.getSlot(blockIds[i]));
+    }
+    return sum;
   }
 
   public static long getExtension(long rowAddress) {
@@ -204,7 +245,7 @@ public final class BlockTable implements RowTable, AutoCloseable {
 
   private void copyRow(long blockId, long word, Row row) {
     row.blockId = blockId;
-    row.address = getRowAddress(BlockIds.getSlot(blockId));
+    row.address = getPendingRowAddress(BlockIds.getSlot(blockId));
     row.word = word;
     row.extension = getExtension(row.address);
     row.generationStamp = INITIAL_GENERATION_STAMP;
@@ -318,6 +359,68 @@ public final class BlockTable implements RowTable, AutoCloseable {
   public void truncateRows() {
     rowRegion.truncateAt(GROUP_BYTES + getWordOffset(getSlotLimit()));
     highWrapCounts.truncateAt(getSlotLimit());
+    pageRegion.truncateAt(getPageOffset(getSlotLimit()));
+  }
+
+  /**
+   * Frees the retained slot of a block that was added after the restart point, unless it holds a
+   * block through {@code lastBlockId}. Precedes {@link #beginAdoption}.
+   */
+  public void removeNewerRow(long slot, long lastBlockId) {
+    if (slot >= getSlotLimit()) {
+      return;
+    }
+    long rowAddress = getPendingRowAddress(slot);
+    long word = getWord(rowAddress);
+    // A wrap number that was assigned after the restart point will get another value.
+    if (word == 0 || !highWrapCounts.hasKnownNumber(slot) || getBlockId(slot, word) > lastBlockId) {
+      setWord(rowAddress, 0);
+      highWrapCounts.writeNumber(slot, 0);
+      int _ = (int) INT.getAndAdd(pageCounts, getPageOffset(slot), word == 0 ? 0 : -1);
+    }
+  }
+
+  /**
+   * Makes each access adopt the retained rows first. A unit is a page, and a part is a group. The
+   * occupancy is an estimate until {@link #finishAdoption}, which can only make a search slower.
+   */
+  public PendingRows beginAdoption(Supplier<PendingRows.Adopter> adopterFactory) {
+    unconfirmedCounts = new int[(int) (getSlotLimit() / PAGE_SLOTS)];
+    MemorySegment.copy(
+        pageCounts, ValueLayout.JAVA_INT, 0, unconfirmedCounts, 0, unconfirmedCounts.length);
+    usedSlotCount.add(Arrays.stream(unconfirmedCounts).asLongStream().sum());
+    var pending =
+        new PendingRows(unconfirmedCounts.length, PAGE_SLOTS / GROUP_SLOTS, adopterFactory);
+    ownedPendingRows = pending;
+    pendingRows = pending;
+    return pending;
+  }
+
+  /** Copies a row for its adopter, and releases a lock that a killed process has held. */
+  public boolean readPendingRow(long slot, Row row) {
+    long rowAddress = getPendingRowAddress(slot);
+    if ((NativeMemory.getLong(rowAddress | EXTENSIONS_OFFSET) & LOCK_BIT) != 0) {
+      unlockRow(rowAddress);
+    }
+    long word = NativeMemory.getLong(rowAddress);
+    if (word != 0) {
+      copyRow(getBlockId(slot, word), word, row);
+    }
+    return word != 0;
+  }
+
+  public void recordAdoptedSlots(int page, int usedCount) {
+    unconfirmedCounts[page] -= usedCount;
+  }
+
+  /** Follows the adoption of every page. */
+  public void finishAdoption() {
+    pendingRows = null;
+    Objects.requireNonNull(ownedPendingRows).releaseBitmap();
+    for (int page = 0; page < unconfirmedCounts.length; page++) {
+      addUsedSlots((long) page * PAGE_SLOTS, -unconfirmedCounts[page]);
+    }
+    unconfirmedCounts = new int[0];
   }
 
   /** Adjusts the occupancy of the page that contains {@code slot}. */
@@ -357,6 +460,7 @@ public final class BlockTable implements RowTable, AutoCloseable {
   public void close() {
     rowRegion.close();
     pageRegion.close();
+    Optional.ofNullable(ownedPendingRows).ifPresent(PendingRows::close);
     highWrapCounts.close();
   }
 }

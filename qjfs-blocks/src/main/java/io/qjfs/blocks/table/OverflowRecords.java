@@ -29,13 +29,18 @@ public final class OverflowRecords implements AutoCloseable {
     allocator = new RecordAllocator(regions);
   }
 
-  public RecordAllocator.Rebuilder beginRebuild() {
-    return allocator.beginRebuild();
+  /** See {@link RecordAllocator#beginRebuild}. */
+  public void beginRebuild(long estimatedBytes) {
+    allocator.beginRebuild(estimatedBytes);
+  }
+
+  public void finishRebuild() {
+    allocator.finishRebuild();
   }
 
   /** Keeps the retained record of a row. */
-  public void markRecord(RecordAllocator.Rebuilder rebuilder, long blockId, long word) {
-    rebuilder.markRecord(getShard(blockId), RecordFormat.getHandle(word));
+  public void markRecord(long blockId, long word) {
+    allocator.markRecord(getShard(blockId), RecordFormat.getHandle(word));
     if ((word & RecordFormat.SURPLUS_FLAG) != 0) {
       surplusBytes.addAndGet(getSizeBytes(word));
     }

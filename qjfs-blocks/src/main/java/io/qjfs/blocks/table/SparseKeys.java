@@ -15,7 +15,7 @@ public final class SparseKeys {
   /** The low bits of an ID that the segment and the remainder represent. */
   static final int HASHED_ID_BITS = SEGMENT_BITS + REMAINDER_BITS;
 
-  private static final int KEY_BITS = REMAINDER_BITS + HIGH_ID_BITS;
+  static final int KEY_BITS = REMAINDER_BITS + HIGH_ID_BITS;
   private static final long HASHED_ID_MASK = (1L << HASHED_ID_BITS) - 1;
   private static final long MULTIPLIER = 0xBF58476D1CE4E5B9L;
   private static final long INVERSE_MULTIPLIER =

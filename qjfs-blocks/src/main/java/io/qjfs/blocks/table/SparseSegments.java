@@ -3,6 +3,7 @@ package io.qjfs.blocks.table;
 import io.qjfs.blocks.memory.LazyRegion;
 import io.qjfs.common.memory.NativeMemory;
 import io.qjfs.common.memory.RegionSource;
+import java.util.function.LongConsumer;
 import org.agrona.BitUtil;
 
 /**
@@ -117,6 +118,23 @@ public final class SparseSegments implements AutoCloseable {
       foundKey = getKeyAt(segment, capacity, position);
     }
     return foundKey == key ? position : -1;
+  }
+
+  /** Passes the keys from {@code minKey} through {@code maxKey}. */
+  void visitKeys(int segment, int capacity, long minKey, long maxKey, LongConsumer visitor) {
+    int position = getHomePosition(minKey, capacity);
+    while (getKeyAt(segment, capacity, position - 1) >= minKey) {
+      position--;
+    }
+    for (int lastHome = getHomePosition(maxKey, capacity); position < capacity; position++) {
+      long key = getKeyAt(segment, capacity, position);
+      if (key > maxKey || (key < 0 && position >= lastHome)) {
+        return;
+      }
+      if (key >= minKey) {
+        visitor.accept(key);
+      }
+    }
   }
 
   /** Moves rows to make room for an absent key, and returns its position. One must be free. */

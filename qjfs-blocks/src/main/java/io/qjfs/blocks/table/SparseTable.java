@@ -15,9 +15,13 @@ import io.qjfs.common.memory.NativeRegion;
 import io.qjfs.common.memory.RegionSource;
 import java.io.IOException;
 import java.lang.invoke.VarHandle;
+import java.util.Optional;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.agrona.collections.LongArrayList;
 import org.agrona.collections.LongLongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A hash table for blocks that have no slot in the {@link BlockTable}, such as imported ones.
@@ -61,6 +65,7 @@ public final class SparseTable implements RowTable, AutoCloseable {
   private static final int SHRINK_DIVISOR = 12;
 
   private static final int SHRINK_STEP_POSITIONS = 1 << 18;
+  private static final int POSITIONS_PER_RANGE = 4;
   private static final int MIN_PARALLEL_ROW_COUNT = 1 << 15;
 
   /** Most rows are at most this far from their home position. */
@@ -84,6 +89,14 @@ public final class SparseTable implements RowTable, AutoCloseable {
 
   /** The next segment to shrink, or SEGMENT_COUNT. Maintenance thread only. */
   private int nextShrunkSegment = SEGMENT_COUNT;
+
+  /** Null unless some retained rows may still await their adoption. */
+  private volatile @Nullable PendingRows pendingRows;
+
+  private @Nullable PendingRows ownedPendingRows;
+
+  /** Reduces a key to the number of its range, which is a part of {@link #pendingRows}. */
+  private int rangeShift;
 
   public SparseTable(RegionSource regions, boolean isWide, StampBases stampBases) {
     this.isWide = isWide;
@@ -113,6 +126,46 @@ public final class SparseTable implements RowTable, AutoCloseable {
     targetCapacity = residentCapacity;
     growthPolicy = SERVING_GROWTH;
     segments.truncateAt(residentCapacity);
+  }
+
+  /** Makes each access adopt the retained rows first. A unit is a segment. */
+  public PendingRows beginAdoption(Supplier<PendingRows.Adopter> adopterFactory) {
+    int rangeCount =
+        Math.max(Long.SIZE, Integer.highestOneBit(residentCapacity / POSITIONS_PER_RANGE));
+    rangeShift = SparseKeys.KEY_BITS - Integer.numberOfTrailingZeros(rangeCount);
+    var pending = new PendingRows(SEGMENT_COUNT, rangeCount, adopterFactory);
+    ownedPendingRows = pending;
+    pendingRows = pending;
+    return pending;
+  }
+
+  /** Appends the IDs in some ranges of keys, for their adopter. */
+  public void listPendingRows(int segment, int firstRange, int endRange, LongArrayList blockIds) {
+    SpinLocks.lockWord(getHeaderAddress(segment));
+    try {
+      segments.visitKeys(
+          segment,
+          getSegmentRowCount(segment) == 0 ? 0 : getCapacity(segment),
+          (long) firstRange << rangeShift,
+          ((long) endRange << rangeShift) - 1,
+          key -> blockIds.addLong(SparseKeys.restoreBlockId(segment, key)));
+    } finally {
+      SpinLocks.unlockWord(getHeaderAddress(segment));
+    }
+  }
+
+  private void adoptRange(long hash) {
+    PendingRows pending = pendingRows;
+    if (pending != null) {
+      pending.adoptPart(
+          SparseKeys.getSegment(hash), (int) (SparseKeys.getKey(hash) >>> rangeShift));
+    }
+  }
+
+  /** Follows the adoption of every segment. */
+  public void finishAdoption() {
+    pendingRows = null;
+    Optional.ofNullable(ownedPendingRows).ifPresent(PendingRows::releaseBitmap);
   }
 
   /** Returns false if the table is certainly empty. */
@@ -210,6 +263,7 @@ public final class SparseTable implements RowTable, AutoCloseable {
     }
     long hash = SparseKeys.hashBlockId(blockId);
     int segment = SparseKeys.getSegment(hash);
+    adoptRange(hash);
     for (long attempt = 0; ; attempt++) {
       long state = getState(segment);
       if ((state & VERSION_INCREMENT) == 0) {
@@ -270,6 +324,7 @@ public final class SparseTable implements RowTable, AutoCloseable {
   private boolean lockSegment(long blockId, Row row) {
     long hash = SparseKeys.hashBlockId(blockId);
     int segment = SparseKeys.getSegment(hash);
+    adoptRange(hash);
     row.acquireLock(getHeaderAddress(segment), /* isSparse= */ true);
     return copyRow(blockId, hash, getCapacity(segment), row);
   }
@@ -366,6 +421,10 @@ public final class SparseTable implements RowTable, AutoCloseable {
 
   /** Passes the ID and the word of each row of a segment to a visitor that acquires no row lock. */
   public int visitSegment(int segment, LongLongConsumer visitor) {
+    PendingRows pending = pendingRows;
+    if (pending != null) {
+      pending.adoptUnit(segment, null);
+    }
     SpinLocks.lockWord(getHeaderAddress(segment));
     try {
       int capacity = getSegmentRowCount(segment) == 0 ? 0 : getCapacity(segment);
@@ -451,5 +510,6 @@ public final class SparseTable implements RowTable, AutoCloseable {
   public void close() {
     segments.close();
     headerRegion.close();
+    Optional.ofNullable(ownedPendingRows).ifPresent(PendingRows::close);
   }
 }

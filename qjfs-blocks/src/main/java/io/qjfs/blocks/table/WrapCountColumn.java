@@ -180,6 +180,11 @@ public final class WrapCountColumn implements AutoCloseable {
     writeNumber(slot, getNumber(value));
   }
 
+  /** Returns false if an earlier process has left a number that this one has not assigned. */
+  boolean hasKnownNumber(long slot) {
+    return readNumber(slot) <= lastNumber;
+  }
+
   /** Returns the values other than 0, in the order of their numbers. */
   public int[] getValues() {
     return IntStream.rangeClosed(1, lastNumber)

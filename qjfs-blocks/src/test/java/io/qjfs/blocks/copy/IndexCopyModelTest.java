@@ -2,17 +2,18 @@ package io.qjfs.blocks.copy;
 
 import static io.qjfs.store.inode.NamespaceView.INITIAL_GENERATION_STAMP;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.qjfs.blocks.TestNode;
 import io.qjfs.blocks.TestNode.StoredReplica;
 import io.qjfs.blocks.TestServer;
+import io.qjfs.blocks.config.BlockOptions;
+import io.qjfs.blocks.copy.ExpectedIndex.Block;
 import io.qjfs.blocks.format.BlockIds;
 import io.qjfs.blocks.format.BlockRecord;
-import io.qjfs.blocks.format.Replica;
-import io.qjfs.blocks.index.ReplicaChecksums;
 import io.qjfs.blocks.node.StorageNode;
+import io.qjfs.blocks.policy.DeletionPolicy;
 import io.qjfs.blocks.table.BlockTable;
-import io.qjfs.blocks.wire.ReplicaState;
 import io.qjfs.common.memory.RecordLog;
 import io.qjfs.common.memory.RegionSource;
 import io.qjfs.common.memory.TestProcess;
@@ -28,12 +29,14 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -45,13 +48,16 @@ class IndexCopyModelTest {
   private static final int SLOT_COUNT = 3 * BlockTable.PAGE_SLOTS;
   private static final int COPY_COUNT = 25;
 
-  private record Block(long id, long stamp, long length, int replication, boolean isComplete) {}
+  private record Restart(IndexRecount recount, List<Block> pinnedBlocks, TestNode reportingNode) {}
+
+  private UnaryOperator<BlockOptions.Builder> customizer = UnaryOperator.identity();
 
   @AutoClose private final TestProcess process = new TestProcess();
   private final long groupId = process.getMemory().createGroup().getGroupId();
   @AutoClose private TestServer source = openServer().finishEmptyLoad();
   private final List<TestNode> nodes = TestNode.createNodes(6, 2);
   private final List<Block> blocks = new ArrayList<>();
+  private final ExpectedIndex expected = new ExpectedIndex(nodes, blocks);
   private final Set<Long> usedSlots = new HashSet<>();
   private final List<Consumer<BlockListener>> laterEdits = new ArrayList<>();
   private final List<Consumer<TestServer>> queuedReports = new ArrayList<>();
@@ -84,12 +90,7 @@ class IndexCopyModelTest {
   @ValueSource(longs = {1, 2, 3})
   void restartReturnsToThePointAndLosesNoAcknowledgedReport(long seed) throws IOException {
     random.setSeed(seed);
-    source.joinNodes(nodes);
-    for (long importedId = 1; importedId <= 300; importedId++) {
-      addBlock(importedId * 1000);
-    }
-    // Later wrap numbers fit the same byte.
-    lastBlockId = BlockIds.composeId(64, 0);
+    prepareRestarts();
     for (int i = 0; i < COPY_COUNT; i++) {
       runChanges(1000);
       sendFullReports();
@@ -97,11 +98,148 @@ class IndexCopyModelTest {
     }
   }
 
+  /** Most rows are still as an earlier process has left them, when the next one is killed. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void recountFollowsSeveralRestartsAndRunsBesideChanges(long seed) throws Exception {
+    random.setSeed(seed);
+    prepareRestarts();
+    try (ExecutorService threads = Executors.newFixedThreadPool(2)) {
+      for (int i = 0; i < COPY_COUNT; i++) {
+        runChanges(1000);
+        sendFullReports();
+        Restart restart = restartAndRejoin();
+        while (random.nextBoolean()) {
+          restart = restartAndRejoin();
+        }
+        IndexRecount recount = restart.recount();
+        Callable<Boolean> task =
+            () -> {
+              recount.adoptRows();
+              return true;
+            };
+        List<Future<Boolean>> tasks = List.of(threads.submit(task), threads.submit(task));
+        runChanges(random.nextInt(200));
+        for (Future<Boolean> each : tasks) {
+          each.get();
+        }
+        recount.finishRecount(restart.pinnedBlocks().size());
+        expected.waitForScan(source);
+        expected.assertCounters(source, blocks.stream().mapToLong(Block::replication).sum());
+        expected.assertReplicas(source);
+      }
+    }
+  }
+
+  @Test
+  void reportDuringTheRecountIsNotComparedWithPartialChecksums() throws IOException {
+    prepareRestarts();
+    runChanges(1000);
+    sendFullReports();
+    customizer = options -> options.setMinChecksumReplicas(0);
+    Restart restart = restartAtPoint(0, false);
+    replayEdits();
+    TestNode node = nodes.getFirst();
+    long lostId = Collections.min(node.replicas.keySet());
+    node.replicas.keySet().removeIf(blockId -> blockId == lostId);
+    source.joinNodes(List.of(node));
+    finishRecount(restart);
+
+    expected.assertReplicas(source);
+  }
+
+  @Test
+  void damagedIndexDeletesNoReplicaAndFailsItsRecount() throws IOException {
+    prepareRestarts();
+    runChanges(1000);
+    sendFullReports();
+    Block lost = blocks.stream().filter(each -> each.id() > BlockIds.FIRST_ID).findFirst().get();
+    source.listener.applyChangesAndRemovals();
+    BlockTable.setWord(source.index.getTable().getRowAddress(BlockIds.getSlot(lost.id())), 0);
+    Restart restart = restartAtPoint(0, false);
+    source.becomeActive(1);
+    reportReplica(nodes.getFirst(), lost, true);
+
+    assertThat(source.manager.getTotals().pendingDeletionCount()).isPositive();
+    assertThat(source.sendHeartbeat(nodes.getFirst(), false).getCmdsList()).isEmpty();
+    assertThatThrownBy(() -> finishRecount(restart)).hasMessageContaining("differs");
+  }
+
+  /** A decommissioning asks every node for such a report. */
+  @Test
+  void restartKeepsTheNodesWhoseReportIsRequiredOnlyAsProof() throws IOException {
+    prepareRestarts();
+    runChanges(100);
+    sendFullReports();
+    List<StorageNode> registered = source.registry.getNodes();
+    registered.forEach(node -> DeletionPolicy.requestVerification(node, 1));
+    registered.getFirst().getReports().requireReport();
+    long doubtfulKey = registered.getFirst().getKey();
+    restartAtPoint(20, false);
+
+    assertThat(source.registry.getNodes())
+        .filteredOn(node -> !node.isLive())
+        .extracting(StorageNode::getKey)
+        .containsExactly(doubtfulKey);
+  }
+
+  private void prepareRestarts() {
+    source.joinNodes(nodes);
+    for (long importedId = 1; importedId <= 300; importedId++) {
+      addBlock(importedId * 1000);
+    }
+    // Later wrap numbers fit the same byte.
+    lastBlockId = BlockIds.composeId(64, 0);
+  }
+
   private TestServer openServer() {
-    return new TestServer(UnaryOperator.identity(), process.getMemory().openGroup(groupId));
+    return new TestServer(customizer, process.getMemory().openGroup(groupId));
   }
 
   private void checkRestart() throws IOException {
+    boolean hasNodeRestarted = random.nextBoolean();
+    Restart restart = restartAtPoint(1000, hasNodeRestarted);
+    restart.pinnedBlocks().forEach(block -> ExpectedIndex.assertHasBlock(source, block));
+    replayEdits();
+    finishRecount(restart);
+
+    expected.assertCounters(source, blocks.stream().mapToLong(Block::replication).sum());
+    assertThat(source.registry.getNodes())
+        .filteredOn(node -> !node.isLive())
+        .extracting(StorageNode::getKey)
+        .isEqualTo(hasNodeRestarted ? List.of(restart.reportingNode().key) : List.of());
+    if (hasNodeRestarted) {
+      source.joinNodes(List.of(restart.reportingNode()));
+    }
+    expected.assertReplicas(source);
+  }
+
+  private Restart restartAndRejoin() throws IOException {
+    Restart restart = restartAtPoint(20, random.nextBoolean());
+    replayEdits();
+    for (TestNode node : nodes) {
+      if (Objects.requireNonNull(source.registry.findNode(node.key)).isLive()) {
+        source.sendHeartbeat(node, false);
+      } else {
+        source.joinNodes(List.of(node));
+      }
+    }
+    return restart;
+  }
+
+  private void replayEdits() {
+    laterEdits.forEach(edit -> edit.accept(source.listener));
+    source.manager.runMaintenance();
+    source.listener.applyChangesAndRemovals();
+  }
+
+  private static void finishRecount(Restart restart) throws IOException {
+    restart.recount().adoptRows();
+    restart.recount().finishRecount(restart.pinnedBlocks().size());
+  }
+
+  /** Leaves the edits since the point in {@link #laterEdits}. */
+  private Restart restartAtPoint(int maxChangeCount, boolean hasNodeRestarted) throws IOException {
     List<Block> pinnedBlocks = List.copyOf(blocks);
     long pinnedLastId = lastBlockId;
     // The point lags behind these edits, so their reports are deferred.
@@ -121,14 +259,18 @@ class IndexCopyModelTest {
     point.beginLogging();
     point.pinVersion();
     laterEdits.forEach(edit -> edit.accept(source.listener));
-    runChanges(random.nextInt(50));
+    runChanges(random.nextInt(maxChangeCount / 20 + 1));
     ByteBuffer header = point.encodeHeader();
-    runChanges(random.nextInt(1000));
+    runChanges(random.nextInt(maxChangeCount + 1));
     TestNode reportingNode = nodes.get(random.nextInt(nodes.size()));
-    boolean hasNodeRestarted = random.nextBoolean();
     if (hasNodeRestarted) {
       reportingNode.replicas.keySet().removeIf(_ -> random.nextBoolean());
-      source.joinNodes(List.of(reportingNode));
+      // Before a recount has ended, a node gets only one lease.
+      if (Objects.requireNonNull(source.registry.findNode(reportingNode.key)).hasSingleParity()) {
+        source.joinNodes(List.of(reportingNode));
+      } else {
+        source.registerNode(reportingNode);
+      }
     }
     if (random.nextBoolean()) {
       source.listener.applyChangesAndRemovals();
@@ -144,50 +286,27 @@ class IndexCopyModelTest {
 
     source = openServer();
     List<RecordLog> retainedLogs = openLogs(logGroupId);
+    IndexRecount recount;
     try (IndexAdoption adoption =
         source
             .manager
             .getCopies()
             .beginAdoption(header, retainedLogs.getFirst(), retainedLogs.getLast())) {
       boolean _ = adoption.readNodeEvents();
-      adoption.adoptRows(2);
-      adoption.finishAdoption(pinnedBlocks.size());
+      recount = adoption.restoreBlocks();
       source.manager.finishLoad(pinnedLastId);
-      pinnedBlocks.forEach(block -> assertHasBlock(source, block));
       adoption.replayReports();
     } finally {
       retainedLogs.forEach(RecordLog::close);
     }
-    laterEdits.forEach(edit -> edit.accept(source.listener));
-    source.manager.runMaintenance();
-    source.listener.applyChangesAndRemovals();
-    assertEqualIndexes(source, blocks.stream().mapToLong(Block::replication).sum());
-
-    assertThat(source.registry.getNodes())
-        .filteredOn(node -> !node.isLive())
-        .extracting(StorageNode::getKey)
-        .isEqualTo(hasNodeRestarted ? List.of(reportingNode.key) : List.of());
-    if (hasNodeRestarted) {
-      source.joinNodes(List.of(reportingNode));
-    }
-    blocks.forEach(block -> assertHasReplicas(source, block));
+    return new Restart(recount, pinnedBlocks, reportingNode);
   }
 
   /** Makes every node current, with the other parity. */
   private void sendFullReports() {
-    waitForScan();
+    expected.waitForScan(source);
     source.joinNodes(nodes);
-    waitForScan();
-  }
-
-  private void waitForScan() {
-    for (int second = 0;
-        second == 0 || !source.registry.getNodes().stream().allMatch(StorageNode::hasSingleParity);
-        second++) {
-      assertThat(second).isLessThan(600);
-      source.advanceSeconds(1);
-      nodes.forEach(node -> source.sendHeartbeat(node, false));
-    }
+    expected.waitForScan(source);
   }
 
   private List<RecordLog> openLogs(long logGroupId) {
@@ -216,11 +335,11 @@ class IndexCopyModelTest {
       }
       maintenance.get();
       export.get().importInto(receiver, pinnedBlocks.size(), pinnedLastId);
-      pinnedBlocks.forEach(block -> assertHasBlock(receiver, block));
+      pinnedBlocks.forEach(block -> ExpectedIndex.assertHasBlock(receiver, block));
 
       replayInRandomOrder(receiver);
-      assertEqualIndexes(receiver, source.eventApplier.getRequiredReplicaCount());
-      blocks.forEach(block -> assertHasReplicas(receiver, block));
+      expected.assertCounters(receiver, source.eventApplier.getRequiredReplicaCount());
+      expected.assertReplicas(receiver);
     }
   }
 
@@ -237,61 +356,6 @@ class IndexCopyModelTest {
     }
     receiver.manager.runMaintenance();
     source.manager.runMaintenance();
-  }
-
-  private static BlockRecord assertHasBlock(TestServer server, Block expected) {
-    var record = new BlockRecord();
-    assertThat(server.index.snapshotBlock(expected.id(), record)).isTrue();
-    long length = record.isComplete() ? record.length : expected.length();
-    assertThat(
-            new Block(
-                record.blockId,
-                record.generationStamp,
-                length,
-                record.replication,
-                record.isComplete()))
-        .isEqualTo(expected);
-    return record;
-  }
-
-  private void assertHasReplicas(TestServer server, Block block) {
-    BlockRecord record = assertHasBlock(server, block);
-    record.retainCopiedReplicas(replica -> !replica.node.isOmittedParity(replica.reportParity));
-    for (TestNode node : nodes) {
-      Replica entry =
-          record.findReplica(Objects.requireNonNull(server.registry.findNode(node.key)));
-      StoredReplica replica = node.replicas.get(block.id());
-      if (entry == null || entry.state != ReplicaState.EXPECTED) {
-        assertThat(
-                entry == null
-                    ? null
-                    : new StoredReplica(
-                        block.id(), entry.generationStamp, entry.length, entry.state))
-            .isEqualTo(replica);
-      }
-    }
-  }
-
-  /** Compares the counters, which the receiver has computed from the rows. */
-  private void assertEqualIndexes(TestServer actual, long requiredReplicaCount) {
-    assertThat(actual.index.getBlockCount()).isEqualTo(blocks.size());
-    assertThat(actual.eventApplier.getRequiredReplicaCount()).isEqualTo(requiredReplicaCount);
-    long[] entryCounts = new long[nodes.size() + 1];
-    long[] checksums = new long[entryCounts.length];
-    var record = new BlockRecord();
-    for (Block block : blocks) {
-      actual.index.snapshotBlock(block.id(), record);
-      for (Replica replica : record.getReplicas()) {
-        entryCounts[replica.node.getIndex()]++;
-        checksums[replica.node.getIndex()] += ReplicaChecksums.hashEntry(record, replica);
-      }
-    }
-    for (StorageNode node : actual.registry.getNodes()) {
-      assertThat(node.hasSingleParity()).isTrue();
-      assertThat(node.getEntryCount()).isEqualTo(entryCounts[node.getIndex()]);
-      assertThat(actual.index.getChecksums().getChecksum(node.getIndex(), 0))
-          .isEqualTo(checksums[node.getIndex()]);
-    }
   }
 
   private void runChanges(int count) {
@@ -347,21 +411,9 @@ class IndexCopyModelTest {
   }
 
   private void changeBlock(int position, Block previous) {
-    boolean isAppended = previous.isComplete() && random.nextInt(8) == 0;
-    int increment = isAppended ? 1 : 0;
-    var block =
-        new Block(
-            previous.id(),
-            previous.stamp() + increment,
-            previous.length() + increment,
-            previous.isComplete() ? random.nextInt(1, 5) : previous.replication(),
-            !isAppended);
+    Block block = previous.changeRandomly(random);
     blocks.set(position, block);
-    BlockConstruction construction = isAppended ? BlockConstruction.ofTargets(new long[0]) : null;
-    applyEdit(
-        listener ->
-            listener.onBlockChanged(
-                block.id(), block.stamp(), block.length(), block.replication(), construction));
+    applyEdit(block::sendChange);
   }
 
   private void applyEdit(Consumer<BlockListener> edit) {
@@ -372,13 +424,7 @@ class IndexCopyModelTest {
   }
 
   private void reportReplica(TestNode node, Block block, boolean isStored) {
-    var replica =
-        new StoredReplica(
-            block.id(),
-            block.stamp(),
-            block.length(),
-            isStored ? ReplicaState.FINALIZED : ReplicaState.DELETED);
-    node.replicas.compute(block.id(), (_, _) -> isStored ? replica : null);
+    StoredReplica replica = block.updateReplica(node, isStored);
     Consumer<TestServer> report =
         server -> assertThat(server.sendIncrementalReport(node, replica).error).isNull();
     report.accept(source);

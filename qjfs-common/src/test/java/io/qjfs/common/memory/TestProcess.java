@@ -27,6 +27,12 @@ public final class TestProcess implements AutoCloseable {
     return memory;
   }
 
+  /** Unlocks the memory, and returns the path through which a real process can open it. */
+  Path releaseMemory() {
+    memory.close();
+    return Path.of("/proc/%s/fd/%s".formatted(ProcessHandle.current().pid(), descriptor));
+  }
+
   @Override
   public void close() {
     memory.close();

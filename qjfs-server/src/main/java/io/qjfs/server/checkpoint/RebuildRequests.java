@@ -73,7 +73,7 @@ public final class RebuildRequests implements RebuildListener {
     return digestMismatchCount;
   }
 
-  private void requestRebuild() {
+  public synchronized void requestRebuild() {
     isRebuildRequested = true;
     notifyAll();
   }

@@ -11,6 +11,7 @@ import io.qjfs.server.runtime.ServerSettings;
 import io.qjfs.server.state.ReplicatedState;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -45,6 +46,9 @@ public final class MemoryRetention implements AutoCloseable {
       new CompletableFuture<>();
   private final CompletableFuture<Optional<Adopted>> adoption;
   private int unverifiedRestartCount;
+
+  /** Null unless the current tables are those of the previous process. */
+  private volatile @Nullable DeferredPasses passes;
 
   private MemoryRetention(@Nullable Retained retained, LiveConfig config) {
     this.retained = retained;
@@ -115,6 +119,7 @@ public final class MemoryRetention implements AutoCloseable {
         return adopted;
       } catch (IOException e) {
         logDiscard(e);
+        passes = null;
         adopted.get().blocks().close();
         adopted.get().state().close();
       }
@@ -132,9 +137,9 @@ public final class MemoryRetention implements AutoCloseable {
       blocks =
           BlockManager.start(
               ServerSettings.getBlockOptions(config), memory.openGroup(header.indexGroupId()));
-      return Optional.of(
-          new Adopted(
-              header, load.loadState(header, blocks, () -> alternative.join().join()), blocks));
+      RetainedLoad.Loaded loaded = load.loadState(header, blocks, () -> alternative.join().join());
+      passes = loaded.passes();
+      return Optional.of(new Adopted(header, loaded.state(), blocks));
     } catch (IOException | RuntimeException e) {
       logDiscard(e);
       Optional.ofNullable(blocks).ifPresent(BlockManager::close);
@@ -151,7 +156,7 @@ public final class MemoryRetention implements AutoCloseable {
    */
   public void renewRestartPoint(RestartPoint.Source source, boolean isVerified)
       throws IOException, InterruptedException {
-    if (isVerified) {
+    if (isVerified && findPasses().map(DeferredPasses::isFinished).orElse(true)) {
       unverifiedRestartCount = 0;
     }
     if (retained != null) {
@@ -159,8 +164,28 @@ public final class MemoryRetention implements AutoCloseable {
     }
   }
 
+  /**
+   * Call it often while the server runs.
+   *
+   * @param damageListener runs on another thread, if the tables must be replaced
+   */
+  public void startPassesIfDue(boolean isServerReady, Runnable damageListener) {
+    findPasses().ifPresent(each -> each.startIfDue(isServerReady, damageListener));
+  }
+
+  /** Returns for about how long the passes over adopted tables use their threads. */
+  public Duration getPassDuration() {
+    return findPasses().map(DeferredPasses::getExpectedDuration).orElse(Duration.ZERO);
+  }
+
+  private Optional<DeferredPasses> findPasses() {
+    return Optional.ofNullable(passes);
+  }
+
   /** Precedes the closing of tables that the next process must not use. */
   public void withdrawRestartPoint() {
+    findPasses().ifPresent(DeferredPasses::cancelPasses);
+    passes = null;
     unverifiedRestartCount = 0;
     if (retained != null) {
       retained.points().withdrawPoint();
@@ -169,6 +194,7 @@ public final class MemoryRetention implements AutoCloseable {
 
   /** Precedes the closing of the tables when the server stops. */
   public void keepTables() {
+    findPasses().ifPresent(DeferredPasses::cancelPasses);
     if (retained != null) {
       retained.memory().detachRegions();
     }

@@ -23,5 +23,5 @@ public record RestartHeader(
   static final int CHUNK_TYPE = 250;
 
   /** The record type of the block index's header. */
-  static final int INDEX_CHUNK_TYPE = 251;
+  static final int INDEX_CHUNK_TYPE = 252;
 }

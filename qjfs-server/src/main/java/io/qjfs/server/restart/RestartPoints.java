@@ -13,7 +13,7 @@ final class RestartPoints {
   /** The next process replays the edits and reports of at most about this long. */
   private static final long INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
 
-  /** After a start, until the storage nodes have called. */
+  /** While the point lacks many storage nodes: after a start, and during a wave of reports. */
   private static final long SHORT_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   /** A burst of changes ends the interval early. */
@@ -25,7 +25,8 @@ final class RestartPoints {
   private final RetainedMemory memory;
 
   private @Nullable RestartPoint current;
-  private long dueNanos;
+  private long endNanos;
+  private long durationNanos;
 
   RestartPoints(RetainedMemory memory) {
     this.memory = memory;
@@ -35,18 +36,19 @@ final class RestartPoints {
       throws IOException, InterruptedException {
     long startNanos = System.nanoTime();
     if (current == null
-        || startNanos - dueNanos >= 0
+        || startNanos - endNanos >= getIntervalNanos(current)
         || current.getChangeBytes() > MAX_CHANGE_BYTES) {
-      RestartPoint next = RestartPoint.create(source, memory.createGroup(), unverifiedRestartCount);
-      replacePoint(next);
-      long endNanos = System.nanoTime();
-      dueNanos =
-          endNanos
-              + Math.clamp(
-                  IDLE_TIME_FACTOR * (endNanos - startNanos),
-                  next.lacksManyNodes() ? SHORT_INTERVAL_NANOS : INTERVAL_NANOS,
-                  6 * INTERVAL_NANOS);
+      replacePoint(RestartPoint.create(source, memory.createGroup(), unverifiedRestartCount));
+      endNanos = System.nanoTime();
+      durationNanos = endNanos - startNanos;
     }
+  }
+
+  private long getIntervalNanos(RestartPoint point) {
+    return Math.clamp(
+        IDLE_TIME_FACTOR * durationNanos,
+        point.lacksManyNodes() ? SHORT_INTERVAL_NANOS : INTERVAL_NANOS,
+        6 * INTERVAL_NANOS);
   }
 
   /** Leaves the next process nothing to start from. */

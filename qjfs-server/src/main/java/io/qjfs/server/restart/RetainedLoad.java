@@ -2,6 +2,7 @@ package io.qjfs.server.restart;
 
 import io.qjfs.blocks.BlockManager;
 import io.qjfs.blocks.copy.IndexAdoption;
+import io.qjfs.blocks.copy.IndexRecount;
 import io.qjfs.common.admin.Json;
 import io.qjfs.common.config.ClusterConfig;
 import io.qjfs.common.memory.RetainedMemory;
@@ -33,11 +34,18 @@ final class RetainedLoad implements AutoCloseable {
   /** Memory that makes a process hang until it is killed must not be used for ever. */
   private static final int MAX_UNVERIFIED_RESTARTS = 3;
 
+  /** The share of the load's threads for the one pass over the directory rows. */
+  private static final int THREAD_DIVISOR = 8;
+
   /**
-   * Each of the two parallel passes gets this share of the load's threads. More would delay the
-   * clients of a server on the same machine, and the warm-up (journal/retained-memory.md).
+   * A restart leaves some free space behind, because it allocates above the retained nodes at
+   * first. With more than this share and size of free space, it finds that space before it starts.
    */
-  private static final int THREAD_DIVISOR = 6;
+  private static final int FREE_SPACE_DIVISOR = 4;
+
+  private static final long MIN_FREE_SPACE_BYTES = 256L << 20;
+
+  record Loaded(ReplicatedState state, DeferredPasses passes) {}
 
   private final RetainedMemory memory;
   private final RestartLogs logs;
@@ -89,28 +97,34 @@ final class RetainedLoad implements AutoCloseable {
    *
    * @param hasAlternative asked if the locations are incomplete: whether to give up for a copy
    */
-  ReplicatedState loadState(
-      RestartHeader header, BlockManager blocks, BooleanSupplier hasAlternative)
+  Loaded loadState(RestartHeader header, BlockManager blocks, BooleanSupplier hasAlternative)
       throws IOException {
     ByteBuffer indexHeader = ByteBuffer.wrap(getHeaderChunk(RestartHeader.INDEX_CHUNK_TYPE));
     try (IndexAdoption index =
         blocks.getCopies().beginAdoption(indexHeader, logs.blocks(), logs.nodeEvents())) {
-      if (!index.readNodeEvents() && hasAlternative.getAsBoolean()) {
+      boolean hasMostLocations = index.readNodeEvents();
+      if (!hasMostLocations && hasAlternative.getAsBoolean()) {
         throw new IOException("It lacks many block locations, which another server has");
       }
-      ReplicatedState state = adoptTables(header, index, blocks);
+      var recount = new AtomicReference<@Nullable IndexRecount>();
+      ReplicatedState state = adoptTables(header, blocks, () -> recount.set(index.restoreBlocks()));
       try {
         if (!state.getCommittedVersion().equals(header.version())) {
           throw new IOException(
               "The namespace has %s, expected %s"
                   .formatted(state.getCommittedVersion(), header.version()));
         }
-        NamespaceView view = state.getStore().getLatestView();
-        runStep("undo log", () -> index.finishAdoption(view.getBlockCount()));
+        NamespaceStore store = state.getStore();
+        NamespaceView view = store.getLatestView();
         blocks.finishLoad(view.getLastBlockId());
         runStep("reports", index::replayReports);
         state.setCheckpointEpoch(header.epoch());
-        return state;
+        var passes = new DeferredPasses(store, Objects.requireNonNull(recount.get()));
+        // Full reports would adopt every row one at a time, which takes longer than the pass.
+        if (!hasMostLocations || hasMuchFreeSpace(store)) {
+          passes.runNow();
+        }
+        return new Loaded(state, passes);
       } catch (IOException | RuntimeException e) {
         state.close();
         throw e;
@@ -118,9 +132,14 @@ final class RetainedLoad implements AutoCloseable {
     }
   }
 
+  private static boolean hasMuchFreeSpace(NamespaceStore store) {
+    return store.getResidentBytes() - store.getUsedBytes()
+        > Math.max(MIN_FREE_SPACE_BYTES, store.getResidentBytes() / FREE_SPACE_DIVISOR);
+  }
+
   /** The store, the retry table and the index are independent, and each has serial steps. */
   private ReplicatedState adoptTables(
-      RestartHeader header, IndexAdoption index, BlockManager blocks) throws IOException {
+      RestartHeader header, BlockManager blocks, CopyThreads.Task indexStep) throws IOException {
     var state = new AtomicReference<@Nullable ReplicatedState>();
     int threadCount = Math.ceilDiv(ServerSettings.LOAD_THREAD_COUNT, THREAD_DIVISOR);
     RetryLimits retryLimits = ServerSettings.getRetryLimits(config);
@@ -140,7 +159,7 @@ final class RetainedLoad implements AutoCloseable {
               });
       CopyThreads.runTasks(
           "retained-load",
-          () -> runStep("block index", () -> index.adoptRows(threadCount)),
+          () -> runStep("block index", indexStep),
           () -> runStep("retry table", () -> loader.buildRetryTable(retryLimits)),
           () ->
               runStep(

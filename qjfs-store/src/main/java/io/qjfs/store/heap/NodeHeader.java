@@ -50,13 +50,6 @@ public final class NodeHeader {
     return NativeMemory.getLong(address) >>> VERSION_SHIFT;
   }
 
-  /** Gives the node the header of {@link #getWithoutBirthVersion}. */
-  public static void clearBirthVersion(long address) {
-    if (getBirthVersion(address) != 0) {
-      NativeMemory.putLong(address, getWithoutBirthVersion(address));
-    }
-  }
-
   /** Returns the header that the node has in a store that has just loaded it. */
   public static long getWithoutBirthVersion(long address) {
     return NativeMemory.getLong(address) & ((1L << VERSION_SHIFT) - 1);

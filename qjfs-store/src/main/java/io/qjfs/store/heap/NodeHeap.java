@@ -12,9 +12,11 @@ import static io.qjfs.store.heap.NodeReferences.toNode;
 import io.qjfs.common.memory.NativeMemory;
 import io.qjfs.common.memory.NativeRegion;
 import io.qjfs.common.memory.RegionSource;
-import io.qjfs.store.encoding.StoreFormatException;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Off-heap allocator for tree nodes. No node or free extent spans two {@link NodeReferences tiers}.
@@ -51,6 +53,9 @@ public final class NodeHeap implements AutoCloseable {
   /** Readers load whole words and prefetch beyond the end of a node. */
   private static final int GUARD_BYTES = 4096;
 
+  /** A few microseconds. */
+  private static final int GAP_STEP_BUDGET = 2048;
+
   private static final int NEXT_OFFSET = 4;
   private static final int PREVIOUS_OFFSET = 8;
   private static final int[] NO_NODES = new int[0];
@@ -75,6 +80,14 @@ public final class NodeHeap implements AutoCloseable {
   private long usedGranules;
   private int freeCount;
   private int pendingBypassCount;
+
+  /** The end of the nodes of an earlier process, until the gaps between them are free; or 0. */
+  private long retainedEndGranule;
+
+  /** What {@link #usedGranules} contains in place of the size of those nodes. */
+  private long estimatedGranules;
+
+  private final AtomicReference<@Nullable UsedGranules> retainedNodes = new AtomicReference<>();
 
   public NodeHeap(long capacityBytes) {
     this(capacityBytes, RegionSource.PRIVATE);
@@ -148,13 +161,11 @@ public final class NodeHeap implements AutoCloseable {
     cachedNodes[granules][index] = node;
   }
 
-  /**
-   * Copies adjacent nodes of another heap to the same references, and returns their end granule.
-   * Thread-safe. Until {@link #finishImport}, a bit of the bitmap marks each granule at which used
-   * and free space alternate.
-   */
-  public long importNodes(int firstNode, byte[] source, int offset, int sizeBytes) {
-    long endGranule = markNodes(firstNode, sizeBytes);
+  /** Copies adjacent nodes of another heap, and returns their end granule. Thread-safe. */
+  public long importNodes(
+      UsedGranules used, int firstNode, byte[] source, int offset, int sizeBytes) {
+    long endGranule = toGranule(firstNode) + toGranules(sizeBytes);
+    used.markGranules(toGranule(firstNode), endGranule);
     preparePages(firstNode, sizeBytes);
     NativeMemory.putBytes(getAddress(firstNode), source, offset, sizeBytes);
     return endGranule;
@@ -165,53 +176,51 @@ public final class NodeHeap implements AutoCloseable {
     region.preparePages(getAddress(firstNode) - region.getAddress(), sizeBytes);
   }
 
-  /** Speeds up {@link #markNodes} for the nodes below {@code endGranule}. */
-  public void prepareMarks(long endGranule) {
-    boundaryBitmap.populatePrefix(endGranule / Byte.SIZE);
-  }
-
-  /** Like {@link #importNodes}, for nodes whose bytes are already in place. */
-  public long markNodes(int firstNode, int sizeBytes) {
-    long start = toGranule(firstNode);
-    long end = start + toGranules(sizeBytes);
-    if (start == NULL || end > granuleLimit) {
-      throw new StoreFormatException(
-          "The memory image exceeds this server's memory limit: endGranule=%d, granuleLimit=%d"
-              .formatted(end, granuleLimit));
-    }
-    toggleBoundaryAtomically(start);
-    toggleBoundaryAtomically(end);
-    return end;
-  }
-
-  private void toggleBoundaryAtomically(long granule) {
-    long address = boundaryBitmap.getAddress() + granule / Long.SIZE * Long.BYTES;
-    long word;
-    do {
-      word = NativeMemory.getLong(address);
-    } while (!NativeMemory.compareAndSetLong(address, word, word ^ (1L << granule)));
-  }
-
   /** Frees the gaps between the imported nodes, the last of which ends at {@code endGranule}. */
-  public void finishImport(long endGranule) {
-    boolean isUsed = false;
-    for (long wordIndex = 0; wordIndex <= endGranule / Long.SIZE; wordIndex++) {
-      long address = boundaryBitmap.getAddress() + wordIndex * Long.BYTES;
-      long word = NativeMemory.getLong(address);
-      if (word != 0) {
-        NativeMemory.putLong(address, 0);
-      }
-      for (; word != 0; word &= word - 1, isUsed = !isUsed) {
-        long granule = wordIndex * Long.SIZE + Long.numberOfTrailingZeros(word);
-        if (isUsed) {
-          usedGranules += granule - topGranule;
-        } else {
-          for (long start = topGranule; start < granule; start = getTierEnd(start)) {
-            linkExtent(start, Math.min(granule, getTierEnd(start)) - start);
-          }
-        }
-        topGranule = granule;
-      }
+  public void finishImport(UsedGranules used, long endGranule) {
+    topGranule = Math.max(topGranule, endGranule);
+    usedGranules = used.getUsedCount();
+    boolean _ = used.visitGaps(topGranule, Long.MAX_VALUE, this::freeGap);
+  }
+
+  /** Takes over the nodes of an earlier process in this unused heap, and allocates above them. */
+  public void adoptNodes(long endGranule, long estimatedBytes) {
+    topGranule = endGranule;
+    retainedEndGranule = endGranule;
+    estimatedGranules = estimatedBytes >>> GRANULE_SHIFT;
+    usedGranules = estimatedGranules;
+    region.pretouchAfter(topGranule << GRANULE_SHIFT);
+  }
+
+  /** Returns whether the gaps between adopted nodes are not all free yet. */
+  public boolean hasRetainedGaps() {
+    return retainedEndGranule != 0;
+  }
+
+  /** States which nodes were in use at {@link #adoptNodes}, and owns the argument. Any thread. */
+  public void setRetainedNodes(UsedGranules used) {
+    retainedNodes.set(used);
+  }
+
+  /** Frees a few gaps between adopted nodes, if they are known. */
+  public void freeRetainedGaps() {
+    UsedGranules used = retainedNodes.get();
+    if (used == null) {
+      return;
+    }
+    long count = used.getUsedCount();
+    usedGranules += count - estimatedGranules;
+    estimatedGranules = count;
+    if (!used.visitGaps(retainedEndGranule, GAP_STEP_BUDGET, this::freeGap)) {
+      retainedEndGranule = 0;
+      retainedNodes.set(null);
+      used.close();
+    }
+  }
+
+  private void freeGap(long firstGranule, long endGranule) {
+    for (long start = firstGranule; start < endGranule; start = getTierEnd(start)) {
+      freeExtent(start, Math.min(endGranule, getTierEnd(start)) - start);
     }
   }
 
@@ -248,7 +257,7 @@ public final class NodeHeap implements AutoCloseable {
       pendingBypassCount = BYPASSES_PER_GROWTH;
     }
     if (start > topGranule) {
-      freeExtent(topGranule, (int) (start - topGranule));
+      freeExtent(topGranule, start - topGranule);
     }
     topGranule = end;
     region.pretouchAfter(topGranule << GRANULE_SHIFT);
@@ -256,7 +265,7 @@ public final class NodeHeap implements AutoCloseable {
     return start;
   }
 
-  private void freeExtent(long firstGranule, int granules) {
+  private void freeExtent(long firstGranule, long granules) {
     long start = firstGranule;
     long end = firstGranule + granules;
     if (start % TIER_GRANULES != 0 && isBoundary(start - 1)) {
@@ -338,5 +347,6 @@ public final class NodeHeap implements AutoCloseable {
   public void close() {
     region.close();
     boundaryBitmap.close();
+    Optional.ofNullable(retainedNodes.get()).ifPresent(UsedGranules::close);
   }
 }

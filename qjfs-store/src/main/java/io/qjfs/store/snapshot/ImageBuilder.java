@@ -1,13 +1,10 @@
 package io.qjfs.store.snapshot;
 
-import static io.qjfs.store.chunk.TableBuilder.PENDING_COUNT;
-import static io.qjfs.store.inode.NamespaceView.NO_DIRECTORY;
-
 import io.qjfs.common.ParallelTask;
 import io.qjfs.store.encoding.ByteReader;
 import io.qjfs.store.encoding.ByteWriter;
-import io.qjfs.store.encoding.ParallelRanges;
 import io.qjfs.store.encoding.StoreFormatException;
+import io.qjfs.store.heap.UsedGranules;
 import io.qjfs.store.inode.BlockListener;
 import io.qjfs.store.inode.Counters;
 import io.qjfs.store.inode.MemoryAccounts;
@@ -18,7 +15,6 @@ import io.qjfs.store.table.Tables;
 import io.qjfs.store.version.LatestVersion;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.util.Collections;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -37,12 +33,14 @@ public final class ImageBuilder implements VersionBuilder {
   private final AtomicInteger directoryLimit = new AtomicInteger();
   private final AtomicLong topGranule = new AtomicLong();
   private final AtomicLong chunkCount = new AtomicLong();
+  private final UsedGranules usedGranules;
   private volatile long expectedChunkCount = -1;
 
   public ImageBuilder(Tables tables, BlockListener listener) {
     this.tables = tables;
     this.listener = listener;
     directories = tables.directories;
+    usedGranules = new UsedGranules(tables.heap.getGranuleLimit());
   }
 
   /** Checks the version, and returns a reader for the bytes that follow it. */
@@ -87,7 +85,9 @@ public final class ImageBuilder implements VersionBuilder {
       int offset = input.skipBytes(sizeBytes);
       endGranule =
           Math.max(
-              endGranule, tables.heap.importNodes((int) run, input.getArray(), offset, sizeBytes));
+              endGranule,
+              tables.heap.importNodes(
+                  usedGranules, (int) run, input.getArray(), offset, sizeBytes));
     }
     raiseLimits(0, endGranule);
   }
@@ -100,20 +100,9 @@ public final class ImageBuilder implements VersionBuilder {
       for (int field = DirectoryRow.LINKS; field < DirectoryRow.FIELD_COUNT; field++) {
         directories.setField(directory, field, input.readLong());
       }
-      countRow(directory);
       limit = Math.max(limit, directory + 1);
     }
     raiseLimits(limit, 0);
-  }
-
-  /** Registers a stored row with its parent, for the computation of the heights. */
-  void countRow(int directory) {
-    if (directories.isInUse(directory)) {
-      directories.addToFieldAtomically(directory, PENDING_COUNT, 1);
-      if (directories.getParent(directory) != NO_DIRECTORY) {
-        directories.addToFieldAtomically(directories.getParent(directory), PENDING_COUNT, 1);
-      }
-    }
   }
 
   void raiseLimits(int endDirectory, long endGranule) {
@@ -123,6 +112,12 @@ public final class ImageBuilder implements VersionBuilder {
 
   @Override
   public LatestVersion buildLatestVersion(int threadCount) throws IOException {
+    return buildVersion(
+        threadCount, () -> tables.heap.finishImport(usedGranules, topGranule.get()));
+  }
+
+  /** {@code heapTask} makes the heap ready for allocations. */
+  LatestVersion buildVersion(int threadCount, Runnable heapTask) throws IOException {
     if (chunkCount.get() != expectedChunkCount) {
       throw new StoreFormatException(
           "The memory image is incomplete: chunkCount=%s, expectedChunkCount=%d"
@@ -136,7 +131,7 @@ public final class ImageBuilder implements VersionBuilder {
         new ParallelTask<>(
             () -> {
               ParallelTask.runBoth(
-                  () -> tables.heap.finishImport(topGranule.get()),
+                  heapTask,
                   () ->
                       IntStream.range(0, directoryLimit.get()).forEach(numbers::refreshDirectory));
               return true;
@@ -144,10 +139,8 @@ public final class ImageBuilder implements VersionBuilder {
     serialPasses.submitToPool();
     try {
       decodeState(counters, accounts);
-      tables.heights.preparePages(directoryLimit.get());
-      ParallelRanges.Worker heightWorker = this::propagateHeight;
-      ParallelRanges.runWorkers(
-          Collections.nCopies(threadCount, heightWorker), directoryLimit.get());
+      // The source has the heights of its latest version only.
+      tables.heights.computeHeights(directoryLimit.get(), threadCount);
     } finally {
       boolean _ = serialPasses.getResult();
     }
@@ -172,16 +165,8 @@ public final class ImageBuilder implements VersionBuilder {
     tables.openFiles.reclaimRevisions(0);
   }
 
-  /**
-   * The source has the heights of its latest version only, so they are recomputed. The thread that
-   * makes the last contribution to a directory's height continues with the parent.
-   */
-  private void propagateHeight(int start) {
-    int directory = start;
-    while (directories.isInUse(directory)
-        && directories.addToFieldAtomically(directory, PENDING_COUNT, -1) == 1) {
-      tables.heights.raiseParentHeight(directory);
-      directory = directories.getParent(directory);
-    }
+  @Override
+  public void close() {
+    usedGranules.close();
   }
 }

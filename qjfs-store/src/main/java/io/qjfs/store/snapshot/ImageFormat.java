@@ -26,7 +26,7 @@ final class ImageFormat {
   /** Repeated: an open file, as {@link OpenFileChunks} encodes it. */
   static final int OPEN_FILES_CHUNK = 7;
 
-  /** In a restart point, instead of the nodes and rows: the directory limit and the top granule. */
+  /** In a restart point, instead of the nodes and rows: their limits and their version. */
   static final int LIMITS_CHUNK = 8;
 
   /** Each chunk costs one request. */

@@ -113,6 +113,24 @@ public final class PinnedSnapshot implements NamespaceSnapshot {
     }
   }
 
+  /** Lets each of {@code walkers} visit a share of the trees, on a thread of its own. */
+  void walkTrees(List<TreeWalker> walkers) throws IOException {
+    pin.beginScan();
+    try {
+      scanDirectories(
+          walkers.stream()
+              .<ParallelRanges.Worker>map(
+                  walker -> directory -> walker.walkTree(getRoot(directory)))
+              .toList());
+    } finally {
+      pin.endScan();
+    }
+  }
+
+  private int getRoot(int directory) {
+    return DirectoryRow.getRoot(rows.getField(directory, DirectoryRow.LINKS));
+  }
+
   private void scanDirectories(List<? extends ParallelRanges.Worker> workers) throws IOException {
     List<ParallelRanges.Worker> checkedWorkers = new ArrayList<>();
     for (ParallelRanges.Worker worker : workers) {

@@ -16,6 +16,7 @@ import java.io.IOException;
 public final class StoreRestartPoint implements AutoCloseable {
   private final VersionPin pin;
   private final long topGranule;
+  private final long usedBytes;
 
   /** Pins the published version. Sequencer only. */
   public StoreRestartPoint(
@@ -29,6 +30,7 @@ public final class StoreRestartPoint implements AutoCloseable {
     pin = new VersionPin(tables, registry, rows, accounts);
     retention.addPin(pin, /* isRestartPoint= */ true);
     topGranule = tables.heap.getTopGranule();
+    usedBytes = tables.heap.getUsedBytes() - tables.restartPointBytes;
   }
 
   /** Writes the chunks of a {@link RetainedBuilder}, once. */
@@ -37,6 +39,9 @@ public final class StoreRestartPoint implements AutoCloseable {
     limits.writeByte(ImageFormat.VERSION);
     limits.writeVarint(pin.rows.getDirectoryLimit());
     limits.writeVarint(topGranule);
+    limits.writeVarint(usedBytes);
+    limits.writeVarint(pin.version.number());
+    limits.writeVarint(pin.version.undoLimit());
     pin.beginScan();
     try {
       sink.acceptChunk(ImageFormat.LIMITS_CHUNK, limits.asByteBuffer());

@@ -10,4 +10,7 @@ public interface VersionBuilder {
   void addChunk(int chunkType, ByteBuffer chunk);
 
   LatestVersion buildLatestVersion(int threadCount) throws IOException;
+
+  /** Releases temporary memory. */
+  default void close() {}
 }

@@ -1,9 +1,15 @@
 package io.qjfs.store.table;
 
+import static io.qjfs.store.inode.NamespaceView.NO_DIRECTORY;
+
 import io.qjfs.common.memory.NativeRegion;
-import io.qjfs.store.inode.NamespaceView;
+import io.qjfs.store.encoding.ParallelRanges;
+import io.qjfs.store.encoding.StoreFormatException;
+import java.io.IOException;
+import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.lang.invoke.VarHandle;
+import java.util.Collections;
 
 /**
  * For each directory, an upper bound of the levels of directories below it. The bounds are exact
@@ -20,9 +26,36 @@ public final class DirectoryHeights implements AutoCloseable {
     region = NativeRegion.reserveSparse((table.getMaxDirectory() + 1L) * Integer.BYTES);
   }
 
-  /** Precedes the computation of the heights below {@code directoryLimit} on many threads. */
-  public void preparePages(int directoryLimit) {
-    region.populatePrefix(getOffset(directoryLimit));
+  /** Computes the exact heights of the rows below {@code directoryLimit}, which were all 0. */
+  public void computeHeights(int directoryLimit, int threadCount) throws IOException {
+    try (NativeRegion childCounts = NativeRegion.reserve(getOffset(directoryLimit + 1))) {
+      childCounts.populatePrefix(childCounts.getSizeBytes());
+      region.populatePrefix(getOffset(directoryLimit));
+      MemorySegment counts = childCounts.getSegment();
+      ParallelRanges.Worker counter = directory -> countChild(counts, directory, directoryLimit);
+      ParallelRanges.runWorkers(Collections.nCopies(threadCount, counter), directoryLimit);
+      ParallelRanges.Worker propagator = directory -> propagateHeight(counts, directory);
+      ParallelRanges.runWorkers(Collections.nCopies(threadCount, propagator), directoryLimit);
+    }
+  }
+
+  private void countChild(MemorySegment counts, int directory, int directoryLimit) {
+    int parent = table.isInUse(directory) ? table.getParent(directory) : NO_DIRECTORY;
+    if (parent < 0 || parent >= directoryLimit) {
+      throw new StoreFormatException("Invalid parent of a directory: parent=" + parent);
+    }
+    if (parent != NO_DIRECTORY) {
+      int _ = (int) INT.getAndAdd(counts, getOffset(parent), 1);
+    }
+  }
+
+  /** The last of a directory's children and its own visit continues with the parent. */
+  private void propagateHeight(MemorySegment counts, int start) {
+    int directory = start;
+    while (table.isInUse(directory) && (int) INT.getAndAdd(counts, getOffset(directory), -1) == 0) {
+      raiseParentHeight(directory);
+      directory = table.getParent(directory);
+    }
   }
 
   public int getHeight(int directory) {
@@ -42,7 +75,7 @@ public final class DirectoryHeights implements AutoCloseable {
   public boolean raiseParentHeight(int child) {
     int parent = table.getParent(child);
     int height = getHeight(child) + 1;
-    while (parent != NamespaceView.NO_DIRECTORY) {
+    while (parent != NO_DIRECTORY) {
       int oldHeight = getHeight(parent);
       if (oldHeight >= height) {
         break;

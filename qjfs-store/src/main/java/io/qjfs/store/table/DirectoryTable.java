@@ -138,6 +138,12 @@ public final class DirectoryTable implements AutoCloseable {
     region.pretouchAfter((long) directory * DirectoryRow.SIZE_BYTES);
   }
 
+  /** Starts the empty undo log above the positions that retained rows contain. */
+  public void continueAt(long undoLimit) {
+    undoLog.skipTo(undoLimit);
+    latestVersionStart = undoLimit;
+  }
+
   /** Ends the latest version and returns its undo limit. */
   public long sealVersion() {
     latestVersionStart = undoLog.getTailPosition();

@@ -28,13 +28,14 @@ public final class LoggedRows extends RowPin {
     log.acceptChunk(0, record.flip());
   }
 
-  /** Returns the rows of a retained table to the pinned version, except for their history words. */
+  /** Returns the rows of a retained table to the pinned version, as if never updated. */
   public static void restoreRows(RecordLog log, int directoryLimit, DirectoryTable table)
       throws IOException {
     table.removeRowsFrom(directoryLimit);
     log.readRecords(
         (_, image) -> {
           int directory = image.getInt();
+          table.setField(directory, DirectoryRow.HISTORY, 0);
           for (int field = DirectoryRow.LINKS; field < DirectoryRow.FIELD_COUNT; field++) {
             table.setField(directory, field, image.getLong());
           }

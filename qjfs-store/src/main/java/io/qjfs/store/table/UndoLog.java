@@ -19,6 +19,11 @@ public final class UndoLog {
   private long headPosition = 1;
   private long tailPosition = 1;
 
+  void skipTo(long position) {
+    headPosition = position;
+    tailPosition = position;
+  }
+
   public long getTailPosition() {
     return tailPosition;
   }

@@ -65,6 +65,11 @@ public final class LatestVersion extends AbstractView {
             || HistoryReader.findKey(this, RecordType.FILE_HISTORY, Bytes.EMPTY) != null;
   }
 
+  /** Numbers the first version, in which every retained node must have been born. */
+  public void continueAt(long firstVersionNumber) {
+    versionNumber = firstVersionNumber;
+  }
+
   /** Returns the current state as a sealed version and begins the next one. */
   public Version sealVersion(long txid) {
     summaries.flushDeltas();
