@@ -1,0 +1,52 @@
+# Passes after readiness
+
+**Problem.** A server that [took over its memory](retained-memory.md) was warm after 14 to 15 s at scale 1. It first made one pass over the block index and one
+over the store, which cost 56 to 90 core-seconds and grew with the size. More threads had only delayed the clients.
+
+## Options
+
+| Design | Assessment |
+|---|---|
+| Retain the counts, checksums and free lists | Not built. A kill between a row and its counter leaves both plausible and wrong, so about ten writers would need undo records. The entries of invalidated nodes would still need a pass. |
+| Adopt a page before its first lock | Not built. A page takes 46 µs plus 4,600 scattered counter updates, and the replay touches about 100,000 pages on one thread (calculated). Lock-free readers would see unfiltered rows. |
+| Let the consumers of the counts wait | Not built. There are about 15, and readiness is one of them. |
+| **Adopt three rows before their first access, and estimate the counts** | Chosen. Every address of a row comes from one method, so no code sees a row that the eager pass would have changed. |
+
+The restart point has the counters' values. They start there, changes adjust them as usual, and the pass finally adds its sums minus those estimates. Only four uses need more than
+an estimate: the test that a node has no entry of the other parity, the checksum shortcut of a full report, the reuse of a node index, and the deletion of orphans.
+
+The first of these also makes restarts compose. A node that was invalidated at one restart has stale entries in unadopted rows. Its report flips its parity, so it counts as having
+both, and the next restart point omits it again.
+
+The store needed no hook. Its pass had reset birth versions and undo positions, which now simply continue. A snapshot of the first version keeps the retained nodes in place while they are marked.
+
+## Traps
+
+- Lazy removal of new blocks does not compose: the next point's last ID is higher, and a compacted replay never adds a block that was deleted again. Their IDs are now logged.
+- The adoption now runs while a restart point is valid. Removing a code from a record in place could leave the next code twice after a kill, so it writes a new record.
+- Without the pages' occupancy, the sequencer would adopt every full page in its search for a free slot. The occupancy is retained as a hint, and corrected at the end.
+- Each restart allocates above the old top before it knows the gaps, so many restarts could grow the heap without a bound. With over a quarter free, the passes run first.
+- Decoding and storing every erasure-coded group would have doubled their records until the end of the pass.
+
+## A restart during a decommissioning
+
+It took 66 s. **Wrong guess:** an overflowing undo log. A decommissioning asks every node that shares a block with the leaving ones for a full report, as a proof for the current epoch.
+A required report made the node's locations count as doubtful, so the point lacked nearly all nodes, and the server preferred a copy. Deletions and the verification of a copy made the
+same request. All three now keep the locations. The reports themselves still invalidate their nodes, so during a wave of them the point is renewed every second.
+
+The cause was found by reading, and is reproduced in `IndexCopyModelTest`. The scenario was not repeated at full size.
+
+## The warm-up
+
+At scale 1 it took 8.9 to 9.5 s in six restarts, and ended each time at its minimum of 40,000 calls: its one thread was the limit, and not the compilers. The
+[probe](../experiments/warm-up/README.md#probe) on 9 busy cores, two runs each, in seconds until 40,000 calls:
+
+| Scratch clusters | Class data archive | Ahead-of-time cache with profiles |
+|---|---|---|
+| 1 | 9.5; 6.4 | 9.1; 7.3 |
+| 2 | 6.0; 5.0 | 5.9; 5.5 |
+
+The cache gains nothing again. Samples of the warm-up's thread show 3% in linking and a flat rest. With two clusters the compilers stayed busy until 7.8 to 8.5 s and did 38 to 41 s of work
+instead of 24 to 31, so one cluster had ended with more code left to compile. Several clusters were [rejected before](retained-memory.md#more-threads-do-not-reach-8-s), when the passes occupied the cores.
+
+A warm spare JVM was not built: it needs a proxy for signals, output and the process ID, and a second heap.
