@@ -66,11 +66,13 @@ paths and figures of their time. The [docs](../README.md#documentation) describe
 - [Resetting a paused server's connections](pause-detection.md)
 - [How clients leave a frozen server](client-failover.md), superseded in part by [pause-detection](pause-detection.md)
 - [Moving 10,000 connections after a kill](reconnection.md), superseded in part by [planned-handover](planned-handover.md)
+- [The lagging standby at full size](lagging-standby.md)
 - [The parts of a takeover's stall, and what cut them](stall-parts.md)
 - [TcpSocket against Netty's channel](custom-sockets.md)
 - [Moving clients in a planned handover](planned-handover.md)
 - [Readiness, and handover to a server that can serve](readiness.md)
-- [Forwarding by standbys](forwarding.md)
+- [Forwarding by standbys](forwarding.md), superseded in part by [gray-failures](gray-failures.md)
+- [Gray failures at full size](gray-failures.md)
 - [Warming up the standby](standby-warm-up.md)
 - [Start-up time and JVM options](jvm-options.md)
 - [Verdicts on eight special mechanisms](special-mechanisms.md)
