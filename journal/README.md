@@ -73,6 +73,7 @@ paths and figures of their time. The [docs](../README.md#documentation) describe
 - [Readiness, and handover to a server that can serve](readiness.md)
 - [Forwarding by standbys](forwarding.md), superseded in part by [gray-failures](gray-failures.md)
 - [Gray failures at full size](gray-failures.md)
+- [Lost machines, zones and storage nodes at full size](site-faults.md)
 - [Warming up the standby](standby-warm-up.md)
 - [Start-up time and JVM options](jvm-options.md)
 - [Verdicts on eight special mechanisms](special-mechanisms.md)

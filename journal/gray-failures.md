@@ -35,6 +35,10 @@ is also sent back every 24 s, and then loses two timeouts again.
 - *An overload looks the same.* An overloaded active refuses forwarded calls whose clients have reached it, and one refusal hides the rate for a second.
 - *A user could fake it.* That needs a quarter of the cluster's calls, and half as many again for each further handover within 10 minutes.
 
+One run with this change, with tokens and zones and on a host that took 0.7 cores: the role moved, and the read p99 was 12 ms afterwards. Established clients had normal service after
+4,083 ms, and the slowest call took 2,587 ms. **That still misses 3 s.** Forwarding begins after two timeouts, then both servers need a handshake and the backlog, and the handover follows 0.5 s after the first report of it.
+Clients with Hadoop's default timeouts wait until the fault ends, because their connection stays silent.
+
 ## A wrong guess
 
 An active without reports holds 10,000 `complete` calls and attempted each every 20 ms, under one monitor. We expected that to be the overload. The interval now grows

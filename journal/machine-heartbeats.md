@@ -37,6 +37,19 @@ made 250 ms fatal anyway. **It does give up tolerance of stolen time:** a virtua
 role. No observer can tell that from a lost machine, so that is the price of the provider's 250 ms. A lease timeout of 600 ms tolerates at least as much as
 0.3.0 did, within the sample, and detects a loss 20 ms sooner.
 
+## The default is 340 ms
+
+The rest of this entry used 180 ms. That made a routine event a failover: QEMU's default downtime of a live migration is 300 ms. Three designs were considered.
+
+| Option | Assessment |
+|---|---|
+| Raise the timeout after a machine has paused once | Not built. The first pause would still cause a failover. |
+| 400 ms, as in 0.3.0 | A client with `--fast-failover` would reach the standby just before the takeover, return, and lose a second timeout. |
+| The lease timeout minus 60 ms (chosen) | Only the provider and service addresses lose, 160 ms. `journal.lease-timeout: 240ms` restores 180 ms. |
+
+So **the provider's target of 250 ms is given up** by default; with 180 ms it had been met once at full size, at 230 ms. On a starved machine, one pause each of 200 and 300 ms and three bursts of loss of 200 and 300 ms caused no failover, and a
+pause of 370 ms did. The simulation repeats pauses of 300 ms. The test for a missing heartbeat had used half of the machine timeout, and now uses a quarter of the lease timeout.
+
 ## Questions for separate machines
 
 1. Does a machine timeout of 180 ms cause a false failover in an hour of load on virtual machines whose hosts steal CPU time?

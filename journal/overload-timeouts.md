@@ -114,3 +114,26 @@ The first had 569,000 timed-out calls and 337 heartbeats above 100 ms, and serve
 timeout for 8 s, and then a million. A round of all connections takes 40 ms at this rate, so those timeouts have another cause, which was not
 isolated. **The driver is a suspect:** it shares the 32 cores, offers over a million operations/s, and holds two million in a heap of 6 GiB,
 together with the light users. The next run should put it on other machines.
+
+## The recovery had not regressed
+
+With counters in the server, the one-CPU scenario again reported a recovery of 7.5 s, although that phase lasted 3.2 s and the server had closed every heavy connection after 0.7 s. The figure included light users' calls
+that had been due *during* the overload, with their whole latency. `recoveryMs` now counts those from the end of the load. Two later runs on a busy machine, with the throttle of the next section, gave 639 ms, and 1,216 ms through a freeze.
+
+## Fewer accepts
+
+The same counters show where the CPU goes. In each second, the active accepted and lost 2,000 connections, wrote 5,000 keep-alive bytes, read 6,200 calls and answered 2,200. Each accepted client makes another time out.
+
+One cluster switched between accept rates while its queues were short, twice each for 5.5 s, on a busy machine whose speed drifted. Other work shared the active's CPU during the first series. Saturation was 5,000 to 9,500 calls/s.
+
+| Accepts per second | Calls/s with keep-alive, in thousands | Without it |
+|---|---|---|
+| At least 2,000, as shipped | 1.9; 4.8 | 3.8; 7.6 |
+| 1,000 | 3.4; 8.2 | 5.6; 10.2 |
+| 500 | 8.7; 11.9 | 7.2; 6.5 |
+| 250 | | 7.7; 7.6 |
+
+With 500, the whole scenario served 50% instead of 25%, and 50% through a freeze; the first two seconds, before the queues are short, serve almost nothing either way.
+
+**It was [not shipped](../experiments/accept-throttle/README.md).** About 7,000 clients are outside, so their mean wait rises from 3.5 to 14 s, also for lease renewals. A client with Hadoop's defaults sends few
+connection requests and makes 15 attempts; by calculation, a third of its calls would then fail, instead of 2%. So on one CPU the served fraction conflicts with the promise that an overload only delays calls.
