@@ -1,0 +1,130 @@
+#!/usr/bin/env python3
+"""Run `qjfs bench ARGUMENTS`, and profile the scenarios whose indexes are in --profile with perf.
+
+Prints, for each process, its cores by thread, system calls per second and inclusive CPU time by function.
+"""
+
+import argparse
+import json
+import os
+import re
+import subprocess
+import tempfile
+import threading
+import time
+from collections import Counter, defaultdict
+from pathlib import Path
+
+LAUNCHER = Path(__file__).resolve().parents[2] / "bin" / "qjfs"
+SAMPLE_HZ = 199
+SAMPLE_SECONDS = 4
+ROLES = ["namespace-server", "journal-server", "storage-sim", "bench"]
+SYSCALLS = "read write writev recvfrom sendto futex epoll_wait epoll_pwait2 epoll_ctl fdatasync pwrite64".split()
+FIELDS = re.compile(r"operationsPerSecond|^(read|change)P(50|99)Ms|Cores$|PerOperation|^wrong|^failed|^error|^dropped"
+                    r"|^driver(Busy|DelayP99)|[sS]tallMs|Lag|^warm|OperationsPerSecond|^scenario|^failovers")
+
+
+def find_processes(session_id: int, directory: str) -> dict[int, str]:
+    roles = {}
+    for path in Path("/proc").glob("[0-9]*/cmdline"):
+        try:
+            words = path.read_text().split("\0")
+        except OSError:
+            continue
+        if "-jar" in words and (any(directory in word for word in words) or int(path.parent.name) == session_id):
+            role = words[words.index("-jar") + 2]
+            if role in ROLES:
+                roles[int(path.parent.name)] = role
+    return roles
+
+
+def shorten_symbol(symbol: str) -> str:
+    name = re.sub(r"\(.*", "", symbol).split(" ")[-1]
+    return ".".join(name.split(".")[-2:])[-44:]
+
+
+def format_top(counter: Counter[str], count: int, divisor: float) -> str:
+    return " ".join(f"{name}={value / divisor:.2f}" for name, value in counter.most_common(count))
+
+
+def count_syscalls(pid: int) -> str:
+    events = ["raw_syscalls:sys_enter", "context-switches", *(f"syscalls:sys_enter_{name}" for name in SYSCALLS)]
+    output = subprocess.run(["perf", "stat", "-x,", "-e", ",".join(events), "-p", str(pid), "sleep", "1"],
+                            capture_output=True, text=True, check=False).stderr
+    rows = [line.split(",") for line in output.splitlines() if line[:1].isdigit()]
+    return " ".join(f"{row[2].split('_enter_')[-1]}={int(row[0]) // 1000}k" for row in rows if int(row[0]) >= 1000)
+
+
+def profile_processes(roles: dict[int, str], directory: str, symbol_count: int) -> None:
+    data = f"{directory}/perf.data"
+    subprocess.run(["perf", "record", "-q", "-g", "-F", str(SAMPLE_HZ), "-o", data, "-p", ",".join(map(str, roles)),
+                    "sleep", str(SAMPLE_SECONDS)], check=False)
+    syscalls = {pid: count_syscalls(pid) for pid in roles}
+    for pid in roles:
+        jcmd = Path(f"/proc/{pid}/exe").resolve().with_name("jcmd")
+        subprocess.run([jcmd, str(pid), "Compiler.perfmap"], capture_output=True, check=False)
+    script = subprocess.run(["perf", "script", "-i", data, "-F", "comm,pid,ip,sym"],
+                            capture_output=True, text=True, errors="replace", check=False).stdout
+    threads: dict[int, Counter[str]] = defaultdict(Counter)
+    inclusive: dict[int, Counter[str]] = defaultdict(Counter)
+    exclusive: dict[int, Counter[str]] = defaultdict(Counter)
+    for sample in script.strip().split("\n\n"):
+        header, *frames = sample.split("\n")
+        *name, pid_text = header.split()
+        stack = [(frame.split(None, 1) + ["?"])[:2] for frame in frames if frame.strip()]
+        if not stack:
+            continue
+        pid = int(pid_text)
+        threads[pid][re.sub(r"[-#]?\d+", "", "_".join(name))] += 1
+        exclusive[pid][shorten_symbol(stack[0][1])] += 1
+        inclusive[pid].update({shorten_symbol(symbol) for address, symbol in stack
+                               if "qjfs" in symbol or re.match(r"__x64_sys|try_to_wake_up|schedule$|asm_", symbol)})
+    divisor = SAMPLE_HZ * SAMPLE_SECONDS
+    printed_roles: Counter[str] = Counter()
+    for pid in sorted(threads.keys() & roles.keys(), key=lambda pid: -threads[pid].total()):
+        printed_roles[roles[pid]] += 1
+        print(f"## {roles[pid]} {threads[pid].total() / divisor:.2f}: {format_top(threads[pid], 7, divisor)}")
+        print(syscalls[pid])
+        is_first = printed_roles[roles[pid]] == 1
+        if is_first or roles[pid] == ROLES[0]:
+            count = symbol_count if is_first and roles[pid] == ROLES[0] else symbol_count // 4
+            print("inclusive:", format_top(inclusive[pid], count, divisor))
+            print("self:", format_top(exclusive[pid], count // 4, divisor), flush=True)
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--profile", default="", help="INDEX:DELAY_SECONDS,... counted from the start of the load")
+    parser.add_argument("--symbols", type=int, default=100)
+    arguments, bench_arguments = parser.parse_known_args()
+    delays = {int(item.split(":")[0]): float(item.split(":")[1]) for item in arguments.profile.split(",") if item}
+    options = os.environ.get("QJFS_OPTS", "") + (" -XX:+PreserveFramePointer" if delays else "")
+    with tempfile.TemporaryDirectory(prefix="qjfs-profile") as directory:
+        process = subprocess.Popen([LAUNCHER, "bench", *bench_arguments, "--json", "--dir", f"{directory}/cluster"],
+                                   stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True,
+                                   env=os.environ | {"QJFS_OPTS": options})
+        assert process.stdout
+        scenario_index = 0
+
+        def run_profile(delay_seconds: float) -> None:
+            time.sleep(delay_seconds)
+            profile_processes(find_processes(process.pid, directory), directory, arguments.symbols)
+
+        profiles = []
+        for line in process.stdout:
+            if line.startswith('{"scenario"'):
+                fields = {name: value for name, value in json.loads(line).items() if FIELDS.search(name)}
+                print(json.dumps(fields, separators=(" ", "=")).replace('"', ""), flush=True)
+            elif line.endswith("the load starts\n"):
+                if scenario_index in delays:
+                    profiles.append(threading.Thread(target=run_profile, args=[delays[scenario_index]]))
+                    profiles[-1].start()
+                scenario_index += 1
+            elif re.search(r"operations/s|Wrong|Failed|fail|stops|qjfs:|^\| ", line):
+                print(" ".join(line.split())[:200], flush=True)
+        for profile in profiles:
+            profile.join()
+
+
+if __name__ == "__main__":
+    main()
