@@ -16,10 +16,11 @@ from collections import Counter, defaultdict
 from pathlib import Path
 
 LAUNCHER = Path(__file__).resolve().parents[2] / "bin" / "qjfs"
-SAMPLE_HZ = 199
+EVENT_PERIOD = 7
+SAMPLE_HZ = 499
 SAMPLE_SECONDS = 4
 ROLES = ["namespace-server", "journal-server", "storage-sim", "bench"]
-SYSCALLS = "read write writev recvfrom sendto futex epoll_wait epoll_pwait2 epoll_ctl fdatasync pwrite64".split()
+SYSCALLS = "read write writev recvfrom sendto futex clock_nanosleep epoll_wait epoll_pwait2 epoll_ctl fdatasync pwrite64".split()
 FIELDS = re.compile(r"operationsPerSecond|^(read|change)P(50|99)Ms|Cores$|PerOperation|^wrong|^failed|^error|^dropped"
                     r"|^driver(Busy|DelayP99)|[sS]tallMs|Lag|^warm|OperationsPerSecond|^scenario|^failovers")
 
@@ -47,24 +48,30 @@ def format_top(counter: Counter[str], count: int, divisor: float) -> str:
     return " ".join(f"{name}={value / divisor:.2f}" for name, value in counter.most_common(count))
 
 
-def count_syscalls(pid: int) -> str:
-    events = ["raw_syscalls:sys_enter", "context-switches", *(f"syscalls:sys_enter_{name}" for name in SYSCALLS)]
-    output = subprocess.run(["perf", "stat", "-x,", "-e", ",".join(events), "-p", str(pid), "sleep", "1"],
-                            capture_output=True, text=True, check=False).stderr
-    rows = [line.split(",") for line in output.splitlines() if line[:1].isdigit()]
-    return " ".join(f"{row[2].split('_enter_')[-1]}={int(row[0]) // 1000}k" for row in rows if int(row[0]) >= 1000)
+def count_events(data: str) -> dict[int, Counter[str]]:
+    script = subprocess.run(["perf", "script", "-i", data, "-F", "pid,event"],
+                            capture_output=True, text=True, check=False).stdout
+    counts: dict[int, Counter[str]] = defaultdict(Counter)
+    for pid, event in map(str.split, script.splitlines()):
+        counts[int(pid)][event.split(":")[1].removeprefix("sys_enter_")] += EVENT_PERIOD
+    return counts
 
 
 def profile_processes(roles: dict[int, str], directory: str, symbol_count: int) -> None:
     data = f"{directory}/perf.data"
-    subprocess.run(["perf", "record", "-q", "-g", "-F", str(SAMPLE_HZ), "-o", data, "-p", ",".join(map(str, roles)),
+    cores = ",".join(map(str, os.sched_getaffinity(0)))
+    subprocess.run(["perf", "record", "-q", "-g", "-F", str(SAMPLE_HZ), "-o", data, "-C", cores,
                     "sleep", str(SAMPLE_SECONDS)], check=False)
-    syscalls = {pid: count_syscalls(pid) for pid in roles}
+    events = [f"syscalls:sys_enter_{name}" for name in SYSCALLS] + ["sched:sched_wakeup", "net:netif_rx"]
+    subprocess.run(["perf", "record", "-q", "-c", str(EVENT_PERIOD), "-o", f"{data}.events", "-C", cores,
+                    "-e", ",".join(events), "sleep", "1"], check=False)
     for pid in roles:
         jcmd = Path(f"/proc/{pid}/exe").resolve().with_name("jcmd")
         subprocess.run([jcmd, str(pid), "Compiler.perfmap"], capture_output=True, check=False)
-    script = subprocess.run(["perf", "script", "-i", data, "-F", "comm,pid,ip,sym"],
+    script = subprocess.run(["perf", "script", "-i", data, "--no-inline", "--pid", ",".join(map(str, roles)),
+                             "-F", "comm,pid,ip,sym"],
                             capture_output=True, text=True, errors="replace", check=False).stdout
+    syscalls = count_events(f"{data}.events")
     threads: dict[int, Counter[str]] = defaultdict(Counter)
     inclusive: dict[int, Counter[str]] = defaultdict(Counter)
     exclusive: dict[int, Counter[str]] = defaultdict(Counter)
@@ -84,7 +91,7 @@ def profile_processes(roles: dict[int, str], directory: str, symbol_count: int) 
     for pid in sorted(threads.keys() & roles.keys(), key=lambda pid: -threads[pid].total()):
         printed_roles[roles[pid]] += 1
         print(f"## {roles[pid]} {threads[pid].total() / divisor:.2f}: {format_top(threads[pid], 7, divisor)}")
-        print(syscalls[pid])
+        print("thousands/s:", format_top(syscalls[pid], 9, 1000))
         is_first = printed_roles[roles[pid]] == 1
         if is_first or roles[pid] == ROLES[0]:
             count = symbol_count if is_first and roles[pid] == ROLES[0] else symbol_count // 4
