@@ -16,7 +16,6 @@ from collections import Counter, defaultdict
 from pathlib import Path
 
 LAUNCHER = Path(__file__).resolve().parents[2] / "bin" / "qjfs"
-EVENT_PERIOD = 7
 SAMPLE_HZ = 499
 SAMPLE_SECONDS = 4
 ROLES = ["namespace-server", "journal-server", "storage-sim", "bench"]
@@ -30,6 +29,9 @@ def find_processes(session_id: int, directory: str) -> dict[int, str]:
     for path in Path("/proc").glob("[0-9]*/cmdline"):
         try:
             words = path.read_text().split("\0")
+            # The watchdog's child processes have the command line of their server, and one thread.
+            if len(os.listdir(path.parent / "task")) == 1:
+                continue
         except OSError:
             continue
         if "-jar" in words and (any(directory in word for word in words) or int(path.parent.name) == session_id):
@@ -45,7 +47,7 @@ def shorten_symbol(symbol: str) -> str:
 
 
 def format_top(counter: Counter[str], count: int, divisor: float) -> str:
-    return " ".join(f"{name}={value / divisor:.2f}" for name, value in counter.most_common(count))
+    return " ".join(f"{name}={value / divisor:.1f}" for name, value in counter.most_common(count))
 
 
 def count_events(data: str) -> dict[int, Counter[str]]:
@@ -53,21 +55,21 @@ def count_events(data: str) -> dict[int, Counter[str]]:
                             capture_output=True, text=True, check=False).stdout
     counts: dict[int, Counter[str]] = defaultdict(Counter)
     for pid, event in map(str.split, script.splitlines()):
-        counts[int(pid)][event.split(":")[1].removeprefix("sys_enter_")] += EVENT_PERIOD
+        counts[int(pid)][event.split(":")[1].removeprefix("sys_enter_")] += 1
     return counts
 
 
 def profile_processes(roles: dict[int, str], directory: str, symbol_count: int) -> None:
     data = f"{directory}/perf.data"
     cores = ",".join(map(str, os.sched_getaffinity(0)))
-    subprocess.run(["perf", "record", "-q", "-g", "-F", str(SAMPLE_HZ), "-o", data, "-C", cores,
-                    "sleep", str(SAMPLE_SECONDS)], check=False)
+    record = ["perf", "record", "-q", "--no-buildid", "--no-buildid-cache", "--no-bpf-event", "-C", cores]
+    jcmd = Path(f"/proc/{min(roles)}/exe").resolve().with_name("jcmd")
+    subprocess.run([*record, "-g", "-F", str(SAMPLE_HZ), "-o", data, "sleep", str(SAMPLE_SECONDS)], check=False)
     events = [f"syscalls:sys_enter_{name}" for name in SYSCALLS] + ["sched:sched_wakeup", "net:netif_rx"]
-    subprocess.run(["perf", "record", "-q", "-c", str(EVENT_PERIOD), "-o", f"{data}.events", "-C", cores,
-                    "-e", ",".join(events), "sleep", "1"], check=False)
-    for pid in roles:
-        jcmd = Path(f"/proc/{pid}/exe").resolve().with_name("jcmd")
-        subprocess.run([jcmd, str(pid), "Compiler.perfmap"], capture_output=True, check=False)
+    subprocess.run([*record, "-o", f"{data}.events", "-e", ",".join(events), "sleep", "1"],
+                   capture_output=True, check=False)
+    for process in [subprocess.Popen([jcmd, str(pid), "Compiler.perfmap"], stdout=subprocess.DEVNULL) for pid in roles]:
+        process.wait()
     script = subprocess.run(["perf", "script", "-i", data, "--no-inline", "--pid", ",".join(map(str, roles)),
                              "-F", "comm,pid,ip,sym"],
                             capture_output=True, text=True, errors="replace", check=False).stdout
@@ -85,18 +87,18 @@ def profile_processes(roles: dict[int, str], directory: str, symbol_count: int) 
         threads[pid][re.sub(r"[-#]?\d+", "", "_".join(name))] += 1
         exclusive[pid][shorten_symbol(stack[0][1])] += 1
         inclusive[pid].update({shorten_symbol(symbol) for address, symbol in stack
-                               if "qjfs" in symbol or re.match(r"__x64_sys|try_to_wake_up|schedule$|asm_", symbol)})
+                               if ("qjfs" in symbol and "$$Lambda" not in symbol) or re.match(r"__x64_sys|try_to_wake_up|schedule$|asm_", symbol)})
     divisor = SAMPLE_HZ * SAMPLE_SECONDS
     printed_roles: Counter[str] = Counter()
     for pid in sorted(threads.keys() & roles.keys(), key=lambda pid: -threads[pid].total()):
         printed_roles[roles[pid]] += 1
-        print(f"## {roles[pid]} {threads[pid].total() / divisor:.2f}: {format_top(threads[pid], 7, divisor)}")
+        print(f"## {roles[pid]} {threads[pid].total() / divisor:.2f}: {format_top(threads[pid], 7, divisor / 100)}")
         print("thousands/s:", format_top(syscalls[pid], 9, 1000))
         is_first = printed_roles[roles[pid]] == 1
         if is_first or roles[pid] == ROLES[0]:
             count = symbol_count if is_first and roles[pid] == ROLES[0] else symbol_count // 4
-            print("inclusive:", format_top(inclusive[pid], count, divisor))
-            print("self:", format_top(exclusive[pid], count // 4, divisor), flush=True)
+            print("inclusive, % of a core:", format_top(inclusive[pid], count, divisor / 100))
+            print("self:", format_top(exclusive[pid], count // 4, divisor / 100), flush=True)
 
 
 def main() -> None:
