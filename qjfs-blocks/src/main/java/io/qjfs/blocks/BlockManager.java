@@ -1,5 +1,6 @@
 package io.qjfs.blocks;
 
+import io.qjfs.blocks.report.ReportPacer;
 import io.qjfs.blocks.balance.MovableBlocks;
 import io.qjfs.blocks.config.BlockOptions;
 import io.qjfs.blocks.config.BlockPool;
@@ -205,7 +206,7 @@ public final class BlockManager extends LocatingBlockService implements AutoClos
     fullReports =
         new FullReportApplier(
             updater, index.getChecksums(), sortedReports, options.minChecksumReplicas());
-    reportScheduler = createReportScheduler(workers);
+    reportScheduler = createReportScheduler(nanoClock, workers);
 
     corruptReplicas = new CorruptReplicas(currentIndex, registry, exclusions, scans);
     var drainMonitor = new DrainMonitor(registry, deletionPolicy, placement);
@@ -304,7 +305,7 @@ public final class BlockManager extends LocatingBlockService implements AutoClos
         this::isActive);
   }
 
-  private ReportScheduler createReportScheduler(Executor workers) {
+  private ReportScheduler createReportScheduler(LongSupplier nanoClock, Executor workers) {
     var reportApplier =
         new ReportApplier(
             registry,
@@ -323,6 +324,7 @@ public final class BlockManager extends LocatingBlockService implements AutoClos
         currentIndex,
         lifecycle,
         reportApplier,
+        new ReportPacer(options.maxReportsPerSecond(), nanoClock, this::isActive, reportWaiters),
         workers);
   }
 
@@ -565,19 +567,15 @@ public final class BlockManager extends LocatingBlockService implements AutoClos
   @Override
   public void notifyOnReport(long blockId, Runnable callback) {
     reportWaiters.setCallback(blockId, callback);
-    if (reportScheduler.hasDeferredReplicas()) {
-      // The report may have preceded its edit while this server was a standby.
-      registry
-          .findRegisteredNodes(getReplicaNodeKeys(blockId))
-          .forEach(reportScheduler::processBacklog);
-    }
+    reportScheduler.requestReport(
+        blockId, () -> registry.findRegisteredNodes(getReplicaNodeKeys(blockId)));
   }
 
   @Override
   public void prioritizeReports(long blockId) {
     for (StorageNode node : registry.findRegisteredNodes(getReplicaNodeKeys(blockId))) {
       leases.prioritizeNode(node);
-      reportScheduler.processBacklog(node);
+      reportScheduler.prioritizeNode(node);
     }
   }
 

@@ -16,6 +16,7 @@ import java.util.function.Predicate;
  * @param maxTransfersPerNode concurrent re-replications from one node
  * @param blocksPerScanThread blocks for each further report thread that an index scan uses
  * @param maxReportLeases full reports admitted concurrently
+ * @param maxReportsPerSecond incremental reports above which the active delays its replies
  * @param maxQueuedReportBytes size of queued reports above which further reports are refused
  * @param maxSortedReportBytes off-heap memory in which full reports are sorted
  * @param maxDeferredReplicas reported replicas kept until the edit of their block arrives
@@ -36,6 +37,7 @@ public record BlockOptions(
     int reportThreadCount,
     long blocksPerScanThread,
     int maxReportLeases,
+    long maxReportsPerSecond,
     long maxQueuedReportBytes,
     long maxSortedReportBytes,
     long maxDeferredReplicas,
@@ -64,6 +66,7 @@ public record BlockOptions(
     private int reportThreadCount = 1;
     private long blocksPerScanThread = 1 << 28;
     private int maxReportLeases = 32;
+    private long maxReportsPerSecond = 40_000;
     private long maxQueuedReportBytes = 512L << 20;
     private long maxDeferredReplicas =
         HeapShare.DEFERRED_REPLICAS.getEntryLimit(QUEUED_REPLICA_BYTES, 1 << 23);
@@ -116,6 +119,11 @@ public record BlockOptions(
 
     public Builder setMaxReportLeases(int maxReportLeases) {
       this.maxReportLeases = maxReportLeases;
+      return this;
+    }
+
+    public Builder setMaxReportsPerSecond(long maxReportsPerSecond) {
+      this.maxReportsPerSecond = maxReportsPerSecond;
       return this;
     }
 
@@ -179,6 +187,7 @@ public record BlockOptions(
           reportThreadCount,
           blocksPerScanThread,
           maxReportLeases,
+          maxReportsPerSecond,
           maxQueuedReportBytes,
           maxSortedReportBytes,
           maxDeferredReplicas,

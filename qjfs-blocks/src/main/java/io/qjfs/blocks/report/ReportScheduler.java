@@ -1,5 +1,7 @@
 package io.qjfs.blocks.report;
 
+import java.util.function.Supplier;
+import java.util.List;
 import io.qjfs.blocks.config.BlockPool;
 import io.qjfs.blocks.config.ServiceClock;
 import io.qjfs.blocks.event.CurrentIndex;
@@ -36,6 +38,7 @@ public final class ReportScheduler {
   private final CurrentIndex index;
   private final IndexLifecycle lifecycle;
   private final ReportApplier applier;
+  private final ReportPacer pacer;
   private final Executor workers;
   private final AtomicLong queuedBytes = new AtomicLong();
 
@@ -47,6 +50,7 @@ public final class ReportScheduler {
       CurrentIndex index,
       IndexLifecycle lifecycle,
       ReportApplier applier,
+      ReportPacer pacer,
       Executor workers) {
     this.maxQueuedBytes = maxQueuedBytes;
     this.clock = clock;
@@ -55,6 +59,7 @@ public final class ReportScheduler {
     this.index = index;
     this.lifecycle = lifecycle;
     this.applier = applier;
+    this.pacer = pacer;
     this.workers = workers;
   }
 
@@ -77,12 +82,13 @@ public final class ReportScheduler {
         && request.remaining() <= MAX_INLINE_REQUEST_BYTES
         && !applier.hasCollectedEntries(node)
         && queue.tryLock()) {
+      int requestBytes = request.remaining();
       try {
         applier.applyIncrementalReport(node, request, true);
       } finally {
         startNextTask(queue);
       }
-      call.sendEmptyReply();
+      pacer.answerReport(call, node.getIndex(), requestBytes, eventLoop);
       return;
     }
     // Not on a worker, whose low priority would delay the other users of the queue.
@@ -143,12 +149,28 @@ public final class ReportScheduler {
     }
   }
 
-  public boolean hasDeferredReplicas() {
-    return applier.hasDeferredReplicas();
+  /** Obtains the report of a block for which a client call has begun to wait. */
+  public void requestReport(long blockId, Supplier<List<StorageNode>> holderFinder) {
+    boolean hasDeferredReplicas = applier.hasDeferredReplicas();
+    if (hasDeferredReplicas || pacer.isPacing()) {
+      List<StorageNode> holders = holderFinder.get();
+      if (hasDeferredReplicas) {
+        // The report may have preceded its edit while this server was a standby.
+        holders.forEach(this::processBacklog);
+      }
+      pacer.requestReport(blockId, holders);
+    }
   }
 
-  /** Applies deferred replicas whose edits have arrived, and frees idle memory. */
+  /** Applies the node's deferred replicas, and lets it send its next report. */
+  public void prioritizeNode(StorageNode node) {
+    pacer.releaseReply(node.getIndex());
+    processBacklog(node);
+  }
+
+  /** Applies deferred replicas whose edits have arrived, sends due replies and frees memory. */
   public void processBacklog() {
+    pacer.runStep();
     applier.releaseIdleMemory();
     if (!applier.hasDeferredReplicas()) {
       return;

@@ -16,6 +16,11 @@ public final class ReportWaiters {
     callbacks.set(getIndex(blockId), callback);
   }
 
+  /** May also return true for a block that shares its slot with an awaited one. */
+  boolean hasCallback(long blockId) {
+    return callbacks.get(getIndex(blockId)) != null;
+  }
+
   /** Runs the callbacks of the finalized replicas in an applied batch. */
   void runCallbacks(ReplicaBatch batch) {
     for (int i = 0; i < batch.count; i++) {
