@@ -14,14 +14,20 @@ import threading
 import time
 from collections import Counter, defaultdict
 from pathlib import Path
+from typing import Any
 
 LAUNCHER = Path(__file__).resolve().parents[2] / "bin" / "qjfs"
 SAMPLE_HZ = 499
 SAMPLE_SECONDS = 4
 ROLES = ["namespace-server", "journal-server", "storage-sim", "bench"]
 SYSCALLS = "read write writev recvfrom sendto futex clock_nanosleep epoll_wait epoll_pwait2 epoll_ctl fdatasync pwrite64".split()
-FIELDS = re.compile(r"operationsPerSecond|^(read|change)P(50|99)Ms|Cores$|PerOperation|^wrong|^failed|^error|^dropped"
-                    r"|^driver(Busy|DelayP99)|[sS]tallMs|Lag|^warm|OperationsPerSecond|^scenario|^failovers")
+FIGURES = [
+    "rate operationsPerSecond", "cpu activeCpuMicrosPerOperation", "p50 readP50Ms changeP50Ms",
+    "p99 readP99Ms changeP99Ms", "max stallMs", "active activeCores activeKernelCores activeRunQueueCores gc",
+    "others standbyCores journalCores storageCores driverCores", "steal stealCores",
+    "alloc activeAllocatedBytesPerOperation", "bad wrongAnswers failedCalls droppedAuditEntries",
+    "stall takeoverStallMs rejoinStallMs", "warm warmSeconds", "lag maximumStandbyLagMs", "ERROR error",
+]
 
 
 def find_processes(session_id: int, directory: str) -> dict[int, str]:
@@ -101,17 +107,29 @@ def profile_processes(roles: dict[int, str], directory: str, symbol_count: int) 
             print("self:", format_top(exclusive[pid], count // 4, divisor / 100), flush=True)
 
 
+def format_result(result: dict[str, Any]) -> str:
+    result |= {"gc": round(sum(cores for name, cores in result.get("activeThreadCores", {}).items()
+                               if name.startswith("ZWorker")), 2)}
+    words = [result["scenario"]]
+    for label, *names in map(str.split, FIGURES):
+        if result.keys() & names:
+            words += [label, "/".join(str(result.get(name, "-"))[:200] for name in names)]
+    return " ".join(words)
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--profile", default="", help="INDEX:DELAY_SECONDS,... counted from the start of the load")
     parser.add_argument("--symbols", type=int, default=100)
+    parser.add_argument("--variants", default="", help="switches of tuning.patch for each scenario, separated by ;")
     arguments, bench_arguments = parser.parse_known_args()
     delays = {int(item.split(":")[0]): float(item.split(":")[1]) for item in arguments.profile.split(",") if item}
+    variants = arguments.variants.split(";")
     options = os.environ.get("QJFS_OPTS", "") + (" -XX:+PreserveFramePointer" if delays else "")
     with tempfile.TemporaryDirectory(prefix="qjfs-profile") as directory:
         process = subprocess.Popen([LAUNCHER, "bench", *bench_arguments, "--json", "--dir", f"{directory}/cluster"],
                                    stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True,
-                                   env=os.environ | {"QJFS_OPTS": options})
+                                   env=os.environ | {"QJFS_OPTS": options, "QJFS_TUNING": f"{directory}/tuning"})
         assert process.stdout
         scenario_index = 0
 
@@ -122,9 +140,11 @@ def main() -> None:
         profiles = []
         for line in process.stdout:
             if line.startswith('{"scenario"'):
-                fields = {name: value for name, value in json.loads(line).items() if FIELDS.search(name)}
-                print(json.dumps(fields, separators=(" ", "=")).replace('"', ""), flush=True)
+                print(format_result(json.loads(line)), flush=True)
             elif line.endswith("the load starts\n"):
+                if scenario_index < len(variants):
+                    Path(directory, "tuning").write_text(variants[scenario_index])
+                    print(f"[{variants[scenario_index]}]", end=" ")
                 if scenario_index in delays:
                     profiles.append(threading.Thread(target=run_profile, args=[delays[scenario_index]]))
                     profiles[-1].start()
