@@ -19,12 +19,14 @@ import org.apache.hadoop.thirdparty.protobuf.InvalidProtocolBufferException;
  * Capacity and load from a node's last heartbeat.
  *
  * @param encodedStorages a heartbeat with only the storages that have not failed
+ * @param storageIdHash a hash of the IDs and the number of those storages
  * @param maxDiskBytes free space of the emptiest DISK storage, or {@link #NO_STORAGE}
  * @param maxArchiveBytes the same for ARCHIVE
  * @param diskBytes free space of each DISK storage
  */
 public record NodeUsage(
     ByteString encodedStorages,
+    long storageIdHash,
     long capacityBytes,
     long usedBytes,
     long remainingBytes,
@@ -46,7 +48,7 @@ public record NodeUsage(
   private static final int GUARANTEED_REPORTS_BYTES = 48 * MIN_STORAGE_REPORT_BYTES;
 
   static final NodeUsage UNKNOWN =
-      new NodeUsage(ByteString.EMPTY, 0, 0, 0, 0, 0, 0, 0, new long[0], 0, 0);
+      new NodeUsage(ByteString.EMPTY, 0, 0, 0, 0, 0, 0, 0, 0, new long[0], 0, 0);
 
   public static NodeUsage fromHeartbeat(HeartbeatRequestProto heartbeat, int nodeCount)
       throws RemoteError {
@@ -65,6 +67,7 @@ public record NodeUsage(
           "Storage reports are too large: sizeBytes=%d, limit=%d"
               .formatted(reportBytes, limitBytes));
     }
+    long storageIdHash = 0;
     long capacityBytes = 0;
     long usedBytes = 0;
     long remainingBytes = 0;
@@ -74,6 +77,7 @@ public record NodeUsage(
     for (StorageReportProto storage : heartbeat.getReportsList()) {
       if (!storage.getFailed()) {
         storages.add(storage);
+        storageIdHash += (1L << Integer.SIZE) + storage.getStorage().getStorageUuid().hashCode();
         capacityBytes += storage.getCapacity();
         usedBytes += storage.getDfsUsed();
         remainingBytes += storage.getRemaining();
@@ -83,6 +87,7 @@ public record NodeUsage(
     }
     return new NodeUsage(
         HeartbeatRequestProto.newBuilder().addAllReports(storages).buildPartial().toByteString(),
+        storageIdHash,
         capacityBytes,
         usedBytes,
         remainingBytes,
@@ -154,6 +159,9 @@ public record NodeUsage(
 
   /** Returns whether a storage of {@code previous} has failed or has been removed. */
   public boolean hasLostStorage(NodeUsage previous) {
+    if (storageIdHash == previous.storageIdHash) {
+      return false;
+    }
     Set<String> storageIds = new HashSet<>();
     decodeStorages().forEach(storage -> storageIds.add(storage.getStorage().getStorageUuid()));
     return previous.decodeStorages().stream()
