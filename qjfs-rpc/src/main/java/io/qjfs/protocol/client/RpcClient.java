@@ -18,7 +18,11 @@ import org.jspecify.annotations.Nullable;
  * and one timer.
  */
 public final class RpcClient {
-  private static final long TIMER_INTERVAL_MILLIS = 5;
+  private static final long MIN_TIMER_INTERVAL_MILLIS = 5;
+  private static final long MAX_TIMER_INTERVAL_MILLIS = 100;
+
+  /** Each check visits every waiting connection, so a long timeout is checked less often. */
+  private static final int CHECKS_PER_TIMEOUT = 50;
 
   /** Has the contract of {@link TcpSocket#openConnection}. */
   public interface SocketFactory {
@@ -93,7 +97,9 @@ public final class RpcClient {
     timedConnections.add(connection);
     if (!timerScheduled && !eventLoop.isShuttingDown()) {
       timerScheduled = true;
-      eventLoop.schedule(timerTask, TIMER_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+      long timeoutMillis = Math.min(timeouts.connectTimeoutMillis(), timeouts.pingIntervalMillis());
+      long intervalMillis = Math.clamp(timeoutMillis / CHECKS_PER_TIMEOUT, MIN_TIMER_INTERVAL_MILLIS, MAX_TIMER_INTERVAL_MILLIS);
+      eventLoop.schedule(timerTask, intervalMillis, TimeUnit.MILLISECONDS);
     }
   }
 

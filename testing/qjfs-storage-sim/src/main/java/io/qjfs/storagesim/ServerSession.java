@@ -57,6 +57,7 @@ final class ServerSession implements ReplyHandler {
 
   private static final String INVALID_LEASE_ERROR =
       "org.apache.hadoop.hdfs.server.protocol.InvalidBlockReportLeaseException";
+  private static final long DELAYED_REPLY_NANOS = 50_000_000;
   private static final long RETRY_DELAY_MILLIS = 1000;
   private static final int MAXIMUM_CHANGES_PER_CALL = 20_000;
 
@@ -92,6 +93,11 @@ final class ServerSession implements ReplyHandler {
   private boolean registrationDue;
   private boolean incrementalReportDue;
   private boolean incrementalTimerRunning;
+  private boolean isCollectingReply;
+
+  /** If the server paces reports, a deferred reply costs more system calls than it saves. */
+  private boolean wasReplyDelayed;
+
   private long lastIncrementalReportNanos = System.nanoTime();
 
   /** Whether changes were dropped, so that the server needs a full report. */
@@ -123,7 +129,9 @@ final class ServerSession implements ReplyHandler {
 
   /** Handles the reply to the last incremental report, which is read only when it matters. */
   void collectReply() {
+    isCollectingReply = true;
     connection.collectReply();
+    isCollectingReply = false;
   }
 
   boolean isReported() {
@@ -335,8 +343,10 @@ final class ServerSession implements ReplyHandler {
         _ -> {
           pendingChanges.removePrefix(count);
           context.incrementalReportCount.increment();
+          wasReplyDelayed =
+              !isCollectingReply && System.nanoTime() - lastIncrementalReportNanos > DELAYED_REPLY_NANOS;
         };
-    if (incrementalReportDue) {
+    if (incrementalReportDue || wasReplyDelayed) {
       connection.sendCall(this);
     } else {
       connection.sendCallAndDeferReply(this);
