@@ -86,7 +86,8 @@ public final class ReportPacer {
     }
     long nowNanos = nanoClock.getAsLong();
     lastReportNanos.setRelease(nodeIndex, nowNanos);
-    ArrayDeque<DelayedReply> queue = queuesByLoop.computeIfAbsent(eventLoop, _ -> new ArrayDeque<>());
+    ArrayDeque<DelayedReply> queue =
+        queuesByLoop.computeIfAbsent(eventLoop, _ -> new ArrayDeque<>());
     sendDueReplies(queue, nowNanos);
     var reply = new DelayedReply(call, nodeIndex, requestBytes, nowNanos, eventLoop);
     if (requestBytes > MAX_REQUEST_BYTES
@@ -114,7 +115,8 @@ public final class ReportPacer {
         holders.forEach(node -> requestReport(blockId, node.getIndex()));
         return;
       }
-      if (selectedIndex < 0 || lastReportNanos.get(index) - lastReportNanos.get(selectedIndex) < 0) {
+      if (selectedIndex < 0
+          || lastReportNanos.get(index) - lastReportNanos.get(selectedIndex) < 0) {
         selectedIndex = index;
       }
     }
@@ -136,7 +138,9 @@ public final class ReportPacer {
     }
   }
 
-  /** Adjusts the delay, and sends the replies that no later report has sent. One thread calls it. */
+  /**
+   * Adjusts the delay, and sends the replies that no later report has sent. One thread calls it.
+   */
   void runStep() {
     long nowNanos = nanoClock.getAsLong();
     long elapsedNanos = nowNanos - adjustmentNanos;
@@ -146,7 +150,8 @@ public final class ReportPacer {
     }
     if (delayedBytes.get() > 0) {
       queuesByLoop.forEach(
-          (eventLoop, queue) -> eventLoop.execute(() -> sendDueReplies(queue, nanoClock.getAsLong())));
+          (eventLoop, queue) ->
+              eventLoop.execute(() -> sendDueReplies(queue, nanoClock.getAsLong())));
     }
   }
 

@@ -22,7 +22,8 @@ class ReportPacerTest {
 
   @AutoClose
   private final TestServer server =
-      new TestServer(options -> options.setMaxReportsPerSecond(MAX_REPORTS_PER_SECOND)).finishEmptyLoad();
+      new TestServer(options -> options.setMaxReportsPerSecond(MAX_REPORTS_PER_SECOND))
+          .finishEmptyLoad();
 
   private final List<TestNode> nodes = TestNode.createNodes(20, 2);
   private final List<FakeCall> lastCalls = new ArrayList<>();
@@ -61,8 +62,12 @@ class ReportPacerTest {
     server.addOpenBlock(BLOCK_ID, nodes.subList(0, 3));
     pauseNodesWhilePacing();
     TestNode node = nodes.getFirst();
-    assertThat(server.sendIncrementalReport(node, node.storeReplica(BLOCK_ID)).isAnswered()).isFalse();
-    assertThat(server.manager.hasFinalizedReplica(BLOCK_ID, NamespaceView.INITIAL_GENERATION_STAMP, TestNode.BLOCK_LENGTH)).isTrue();
+    assertThat(server.sendIncrementalReport(node, node.storeReplica(BLOCK_ID)).isAnswered())
+        .isFalse();
+    assertThat(
+            server.manager.hasFinalizedReplica(
+                BLOCK_ID, NamespaceView.INITIAL_GENERATION_STAMP, TestNode.BLOCK_LENGTH))
+        .isTrue();
   }
 
   @Test
@@ -74,7 +79,8 @@ class ReportPacerTest {
 
     TestNode node = nodes.getFirst();
     assertThat(server.sendIncrementalReport(node).isAnswered()).isTrue();
-    assertThat(server.sendIncrementalReport(node, node.storeReplica(BLOCK_ID)).isAnswered()).isFalse();
+    assertThat(server.sendIncrementalReport(node, node.storeReplica(BLOCK_ID)).isAnswered())
+        .isFalse();
     assertThat(isReported).isTrue();
   }
 

@@ -98,7 +98,11 @@ public final class RpcClient {
     if (!timerScheduled && !eventLoop.isShuttingDown()) {
       timerScheduled = true;
       long timeoutMillis = Math.min(timeouts.connectTimeoutMillis(), timeouts.pingIntervalMillis());
-      long intervalMillis = Math.clamp(timeoutMillis / CHECKS_PER_TIMEOUT, MIN_TIMER_INTERVAL_MILLIS, MAX_TIMER_INTERVAL_MILLIS);
+      long intervalMillis =
+          Math.clamp(
+              timeoutMillis / CHECKS_PER_TIMEOUT,
+              MIN_TIMER_INTERVAL_MILLIS,
+              MAX_TIMER_INTERVAL_MILLIS);
       eventLoop.schedule(timerTask, intervalMillis, TimeUnit.MILLISECONDS);
     }
   }

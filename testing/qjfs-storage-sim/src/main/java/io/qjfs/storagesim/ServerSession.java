@@ -344,7 +344,8 @@ final class ServerSession implements ReplyHandler {
           pendingChanges.removePrefix(count);
           context.incrementalReportCount.increment();
           wasReplyDelayed =
-              !isCollectingReply && System.nanoTime() - lastIncrementalReportNanos > DELAYED_REPLY_NANOS;
+              !isCollectingReply
+                  && System.nanoTime() - lastIncrementalReportNanos > DELAYED_REPLY_NANOS;
         };
     if (incrementalReportDue || wasReplyDelayed) {
       connection.sendCall(this);

@@ -187,6 +187,7 @@ final class PipelineServer implements RebuildListener {
         .setTransferTimeout(Duration.ofSeconds(2))
         .setReportThreadCount(1)
         .setMinReusableSlots(4)
+        .setMaxReportsPerSecond(world.drawBoolean(0.25) ? 1 : Long.MAX_VALUE)
         .setMinChecksumReplicas(world.drawBoolean(0.5) ? 0 : Long.MAX_VALUE)
         .build();
   }
