@@ -24,7 +24,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ReportPacer {
   static final long MAX_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
-  static final long ADJUSTMENT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+  private static final long ADJUSTMENT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+  private static final int AVERAGED_INTERVAL_COUNT = 4;
   private static final long MIN_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
   /** No call waits for the reports to a standby, so it admits this fraction of the rate. */
@@ -60,6 +61,7 @@ public final class ReportPacer {
 
   private volatile long delayNanos;
   private long adjustmentNanos;
+  private double reportsPerSecond;
 
   public ReportPacer(
       long maxReportsPerSecond,
@@ -146,7 +148,10 @@ public final class ReportPacer {
     long elapsedNanos = nowNanos - adjustmentNanos;
     if (elapsedNanos >= ADJUSTMENT_INTERVAL_NANOS) {
       adjustmentNanos = nowNanos;
-      adjustDelay(reportCount.sumThenReset() * TimeUnit.SECONDS.toNanos(1) / elapsedNanos);
+      // Averaged over more than the longest delay, because paced nodes can report in step.
+      double rate = reportCount.sumThenReset() * 1e9 / (double) elapsedNanos;
+      reportsPerSecond += (rate - reportsPerSecond) / AVERAGED_INTERVAL_COUNT;
+      adjustDelay();
     }
     if (delayedBytes.get() > 0) {
       queuesByLoop.forEach(
@@ -155,13 +160,13 @@ public final class ReportPacer {
     }
   }
 
-  private void adjustDelay(long reportsPerSecond) {
+  private void adjustDelay() {
     long limit = maxReportsPerSecond / (isActive.getAsBoolean() ? 1 : STANDBY_RATE_DIVISOR);
     long previousNanos = delayNanos;
     if (reportsPerSecond > limit) {
       delayNanos = Math.clamp(previousNanos + previousNanos / 4, MIN_DELAY_NANOS, MAX_DELAY_NANOS);
     } else if (previousNanos > MIN_DELAY_NANOS) {
-      delayNanos = previousNanos - previousNanos / (reportsPerSecond < limit / 2 ? 2 : 16);
+      delayNanos = previousNanos - previousNanos / (2 * reportsPerSecond < limit ? 2 : 16);
     } else {
       delayNanos = 0;
     }
