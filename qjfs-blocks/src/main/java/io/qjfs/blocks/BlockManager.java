@@ -1,6 +1,5 @@
 package io.qjfs.blocks;
 
-import io.qjfs.blocks.report.ReportPacer;
 import io.qjfs.blocks.balance.MovableBlocks;
 import io.qjfs.blocks.config.BlockOptions;
 import io.qjfs.blocks.config.BlockPool;
@@ -58,6 +57,7 @@ import io.qjfs.blocks.report.FullReportApplier;
 import io.qjfs.blocks.report.ReplicaUpdater;
 import io.qjfs.blocks.report.ReportApplier;
 import io.qjfs.blocks.report.ReportLeases;
+import io.qjfs.blocks.report.ReportPacer;
 import io.qjfs.blocks.report.ReportScheduler;
 import io.qjfs.blocks.report.ReportWaiters;
 import io.qjfs.blocks.report.ReportedIds;

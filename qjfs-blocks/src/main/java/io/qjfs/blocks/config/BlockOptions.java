@@ -66,7 +66,7 @@ public record BlockOptions(
     private int reportThreadCount = 1;
     private long blocksPerScanThread = 1 << 28;
     private int maxReportLeases = 32;
-    private long maxReportsPerSecond = 40_000;
+    private long maxReportsPerSecond = 20_000;
     private long maxQueuedReportBytes = 512L << 20;
     private long maxDeferredReplicas =
         HeapShare.DEFERRED_REPLICAS.getEntryLimit(QUEUED_REPLICA_BYTES, 1 << 23);

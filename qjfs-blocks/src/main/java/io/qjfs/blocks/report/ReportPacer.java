@@ -29,7 +29,7 @@ public final class ReportPacer {
   private static final long MIN_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
   /** No call waits for the reports to a standby, so it admits this fraction of the rate. */
-  private static final int STANDBY_RATE_DIVISOR = 4;
+  private static final int STANDBY_RATE_DIVISOR = 2;
 
   /** Beyond this size, a report has shared the cost of its call among many replicas. */
   private static final int MAX_REQUEST_BYTES = 8 << 10;
@@ -75,7 +75,7 @@ public final class ReportPacer {
     adjustmentNanos = nanoClock.getAsLong();
   }
 
-  public boolean isPacing() {
+  boolean isPacing() {
     return delayNanos > 0;
   }
 
@@ -109,7 +109,7 @@ public final class ReportPacer {
    * Answers one holder of a block at once, until the block's callback has run. That is the holder
    * with the oldest report, or all of them if the request is repeated.
    */
-  public void requestReport(long blockId, List<StorageNode> holders) {
+  void requestReport(long blockId, List<StorageNode> holders) {
     int selectedIndex = -1;
     for (StorageNode holder : holders) {
       int index = holder.getIndex();
@@ -133,7 +133,7 @@ public final class ReportPacer {
   }
 
   /** Sends the node's delayed reply, if it has one. */
-  public void releaseReply(int nodeIndex) {
+  void releaseReply(int nodeIndex) {
     DelayedReply reply = replies.getAndSet(nodeIndex, null);
     if (reply != null) {
       reply.eventLoop().execute(reply.call()::sendEmptyReply);

@@ -1,7 +1,5 @@
 package io.qjfs.blocks.report;
 
-import java.util.function.Supplier;
-import java.util.List;
 import io.qjfs.blocks.config.BlockPool;
 import io.qjfs.blocks.config.ServiceClock;
 import io.qjfs.blocks.event.CurrentIndex;
@@ -17,8 +15,10 @@ import io.qjfs.protocol.wire.ErrorType;
 import io.qjfs.protocol.wire.MalformedMessageException;
 import io.qjfs.protocol.wire.RemoteError;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**

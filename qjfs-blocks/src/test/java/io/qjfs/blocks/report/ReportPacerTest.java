@@ -42,9 +42,9 @@ class ReportPacerTest {
   }
 
   @Test
-  void standbyAdmitsAQuarterOfThatRate() {
+  void standbyAdmitsHalfOfThatRate() {
     runNodes(3000);
-    assertThat(runNodes(5000) / 5).isBetween(75, MAX_REPORTS_PER_SECOND / 4 + 20);
+    assertThat(runNodes(5000) / 5).isBetween(150, MAX_REPORTS_PER_SECOND / 2 + 20);
   }
 
   @Test
