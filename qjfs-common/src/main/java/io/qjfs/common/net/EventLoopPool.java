@@ -15,6 +15,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs event loops on as few threads as their load needs, so that a task for another loop costs no
@@ -41,12 +42,16 @@ public final class EventLoopPool implements AutoCloseable {
   private static final int MAX_AVAILABLE_COUNT =
       Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 2);
 
+  /** A worker takes another loop after this many consecutive turns of priority loops. */
+  private static final int MAX_PRIORITY_TURNS = 4;
+
   private static final long POLL_INTERVAL_NANOS = 30_000;
   private static final long MONITOR_INTERVAL_NANOS = 500_000;
 
   private final String name;
   private final LoopPoller poller = new LoopPoller();
   private final Queue<PooledEventLoop> readyLoops = new ConcurrentLinkedQueue<>();
+  private final Queue<PooledEventLoop> priorityLoops = new ConcurrentLinkedQueue<>();
   private final List<Worker> workers = new CopyOnWriteArrayList<>();
   private final List<EventLoopGroup> groups = new CopyOnWriteArrayList<>();
   private final AtomicInteger availableCount = new AtomicInteger();
@@ -73,13 +78,22 @@ public final class EventLoopPool implements AutoCloseable {
 
   /** Creates event loops. One thread at a time may call this. */
   public EventLoopGroup newGroup(int loopCount) {
-    EventLoopGroup group = Transport.createGroup(loopCount, this::addLoop);
+    return newGroup(loopCount, readyLoops);
+  }
+
+  /** Creates a loop whose turns go first, because calls of all other loops wait for it. */
+  public EventLoopGroup newPriorityLoop() {
+    return newGroup(1, priorityLoops);
+  }
+
+  private EventLoopGroup newGroup(int loopCount, Queue<PooledEventLoop> queue) {
+    EventLoopGroup group = Transport.createGroup(loopCount, parent -> addLoop(parent, queue));
     groups.add(group);
     return group;
   }
 
-  private IoEventLoop addLoop(IoEventLoopGroup group) {
-    var loop = new PooledEventLoop(group, poller, this::queueTurn);
+  private IoEventLoop addLoop(IoEventLoopGroup group, Queue<PooledEventLoop> queue) {
+    var loop = new PooledEventLoop(group, poller, ready -> queueTurn(ready, queue));
     poller.addLoop(loop);
     var worker = new Worker();
     workers.add(worker);
@@ -99,11 +113,15 @@ public final class EventLoopPool implements AutoCloseable {
         });
   }
 
-  private void queueTurn(PooledEventLoop loop) {
-    readyLoops.add(loop);
+  private void queueTurn(PooledEventLoop loop, Queue<PooledEventLoop> queue) {
+    queue.add(loop);
     if (availableCount.get() == 0) {
       wakeWorker();
     }
+  }
+
+  private boolean hasReadyLoop() {
+    return !readyLoops.isEmpty() || !priorityLoops.isEmpty();
   }
 
   private boolean needsWorker(long nowNanos) {
@@ -178,13 +196,14 @@ public final class EventLoopPool implements AutoCloseable {
     private final AtomicBoolean isAvailable = new AtomicBoolean();
     private volatile long turnStartNanos;
     private volatile boolean isParked;
+    private int priorityTurnCount;
 
     private void runTurns() {
       Runnable onLongTurn = this::becomeUnavailable;
       while (!isClosed) {
         long nowNanos = becomeAvailable();
         long pollNanos = lastPollNanos;
-        if (readyLoops.isEmpty() || nowNanos - pollNanos >= POLL_INTERVAL_NANOS) {
+        if (!hasReadyLoop() || nowNanos - pollNanos >= POLL_INTERVAL_NANOS) {
           lastPollNanos = nowNanos;
           poller.requestTurns(events, poller.readEvents(events, false), pollNanos);
         }
@@ -193,7 +212,7 @@ public final class EventLoopPool implements AutoCloseable {
         if (needsWorker(nowNanos)) {
           wakeWorker();
         }
-        PooledEventLoop loop = readyLoops.poll();
+        PooledEventLoop loop = takeReadyLoop();
         if (loop == null) {
           waitForWork();
         } else {
@@ -201,6 +220,17 @@ public final class EventLoopPool implements AutoCloseable {
         }
       }
       wakeWorker();
+    }
+
+    private @Nullable PooledEventLoop takeReadyLoop() {
+      PooledEventLoop loop = priorityTurnCount < MAX_PRIORITY_TURNS ? priorityLoops.poll() : null;
+      if (loop != null) {
+        priorityTurnCount++;
+        return loop;
+      }
+      priorityTurnCount = 0;
+      loop = readyLoops.poll();
+      return loop != null ? loop : priorityLoops.poll();
     }
 
     /** Returns the current time. */
@@ -227,7 +257,7 @@ public final class EventLoopPool implements AutoCloseable {
     /** Leaves the queue, the sockets and the timers to another worker. Any thread may call it. */
     private void becomeUnavailable() {
       if (clearAvailable()) {
-        if (readyLoops.isEmpty() && hasBlockedWorker()) {
+        if (!hasReadyLoop() && hasBlockedWorker()) {
           poller.armTimer();
         } else {
           wakeWorker();
@@ -241,7 +271,7 @@ public final class EventLoopPool implements AutoCloseable {
       synchronized (EventLoopPool.this) {
         clearAvailable();
         isLast = availableCount.get() == 0;
-        if (!readyLoops.isEmpty() || isClosed) {
+        if (hasReadyLoop() || isClosed) {
           return;
         }
         blocks = isLast && !hasBlockedWorker;

@@ -23,6 +23,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
@@ -51,6 +52,31 @@ class EventLoopPoolTest {
       done.await();
     }
     assertThat(Arrays.stream(taskCounts).sum()).isEqualTo(expectedCount);
+  }
+
+  @Test
+  void priorityLoopsRunEachTaskAndStarveNoOtherLoop() throws InterruptedException {
+    EventLoop first = pool.newPriorityLoop().next();
+    EventLoop second = pool.newPriorityLoop().next();
+    for (int round = 0; round < 500; round++) {
+      var isOtherLoopDone = new AtomicBoolean();
+      var done = new CountDownLatch(1);
+      alternateLoops(first, second, isOtherLoopDone, done);
+      loops.get(round % LOOP_COUNT).execute(() -> isOtherLoopDone.set(true));
+      done.await();
+    }
+  }
+
+  private static void alternateLoops(
+      EventLoop current, EventLoop next, AtomicBoolean shouldStop, CountDownLatch done) {
+    current.execute(
+        () -> {
+          if (shouldStop.get()) {
+            done.countDown();
+          } else {
+            alternateLoops(next, current, shouldStop, done);
+          }
+        });
   }
 
   private void submitChain(int remainingCount, CountDownLatch done) {

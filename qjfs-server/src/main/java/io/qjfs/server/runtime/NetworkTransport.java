@@ -48,10 +48,15 @@ public final class NetworkTransport implements ServiceTransport {
   }
 
   @Override
+  public EventLoopGroup newSequencerLoop(EventLoopPool pool) {
+    return pool.newPriorityLoop();
+  }
+
+  @Override
   public JournalClientRuntime connectJournal(
       EventLoopPool pool, JournalBinding binding, String clientId, JournalListener listener) {
     return new JournalClientRuntime(
-        pool.newGroup(1),
+        pool.newPriorityLoop(),
         binding,
         clientId,
         () ->

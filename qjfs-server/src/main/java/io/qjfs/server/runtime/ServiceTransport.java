@@ -13,6 +13,11 @@ public interface ServiceTransport {
   /** The caller shuts the group down. A task on it must not wait for a task on another group. */
   EventLoopGroup newEventLoopGroup(EventLoopPool pool, int loopCount);
 
+  /** Like {@link #newEventLoopGroup}, with one loop. */
+  default EventLoopGroup newSequencerLoop(EventLoopPool pool) {
+    return newEventLoopGroup(pool, 1);
+  }
+
   JournalClientRuntime connectJournal(
       EventLoopPool pool, JournalBinding binding, String clientId, JournalListener listener)
       throws IOException;

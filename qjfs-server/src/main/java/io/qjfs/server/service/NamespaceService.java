@@ -147,7 +147,7 @@ public final class NamespaceService implements ServiceCore.RoleListener, AutoClo
             methods,
             failoverMonitor,
             forwarding,
-            new NettyScheduler(addLoops(1).next()),
+            new NettyScheduler(addGroup(context.transport().newSequencerLoop(pool)).next()),
             InstantSource.system(),
             this,
             context.recorders().auditLog()::beginAction,
@@ -406,7 +406,10 @@ public final class NamespaceService implements ServiceCore.RoleListener, AutoClo
   }
 
   private EventLoopGroup addLoops(int loopCount) {
-    EventLoopGroup group = context.transport().newEventLoopGroup(pool, loopCount);
+    return addGroup(context.transport().newEventLoopGroup(pool, loopCount));
+  }
+
+  private EventLoopGroup addGroup(EventLoopGroup group) {
     loopGroups.add(group);
     return group;
   }
