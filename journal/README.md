@@ -96,6 +96,8 @@ paths and figures of their time. The [docs](../README.md#documentation) describe
 - [CPU placement and bursts](placement-pauses.md), superseded in part by [request-path](request-path.md)
 - [Fewer hand-offs on the request path](request-path.md)
 - [The promises at ten times the load](ten-times-the-load.md)
+- [What a call costs at the site's load](calls-at-site-load.md)
+- [Pacing incremental reports](incremental-report-pacing.md)
 - [Reads from standbys](standby-reads.md)
 - [Scaling out: standbys and nameservices](scaling-out.md)
 - [Overload](overload.md)

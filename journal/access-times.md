@@ -75,5 +75,15 @@ The heap uses 4,096. That costs nothing while it does not grow.
 | Before access times | 4.7; 4.4 | 6.6; 6.3 | 114 |
 | With them | 4.8 | 7.7 | 114 |
 
-Whether they cause the additional millisecond is open. A comparison on a shared machine, at scale 0.05, drowned in its noise: 93 and 106 µs with
-access times, and 102 without.
+They cause it. These runs are at `--scale 0.25 --storage-nodes 4000` on 32 cores, where nearly every uniform read is a first access too:
+
+| | Read p99, ms | Change p50 / p99, ms | The active, µs per operation | Standby, cores |
+|---|---|---|---|---|
+| Two clusters: default | 6.3 | 3.9 / 10.6 | 119 | 2.5 |
+| `access-time-precision: 0s` | 4.9 | 2.8 / 6.8 | 114 | 2.2 |
+| One cluster with paced reports: default | 4.8 | 2.8 / 7.7 | 106 | 1.3 |
+| The queue is discarded | 4.8; 4.3 | 2.6 / 6.4; 2.5 / 5.9 | 106; 104 | 1.3; 1.2 |
+| One edit per millisecond instead of four every 5 ms | 4.9 | 2.7 / 7.2 | 106 | 1.4 |
+
+So while nearly every read is a first access, they cost 2 to 5 µs per operation and 1.3 to 3.8 ms of change p99. They are a quarter of the sequencer's time. Shorter bursts gain
+little, and would cause five times as many journal messages at a low load. Saturation was 206,000 against 235,000 operations/s in the two clusters.

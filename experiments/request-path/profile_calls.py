@@ -20,7 +20,7 @@ LAUNCHER = Path(__file__).resolve().parents[2] / "bin" / "qjfs"
 SAMPLE_HZ = 499
 SAMPLE_SECONDS = 4
 ROLES = ["namespace-server", "journal-server", "storage-sim", "bench"]
-SYSCALLS = "read write writev recvfrom sendto futex clock_nanosleep epoll_wait epoll_pwait2 epoll_ctl fdatasync pwrite64".split()
+SYSCALLS = "read write writev recvfrom sendto futex epoll_wait epoll_pwait2 epoll_ctl fdatasync pwrite64".split()
 FIGURES = [
     "rate operationsPerSecond", "cpu activeCpuMicrosPerOperation", "p50 readP50Ms changeP50Ms",
     "p99 readP99Ms changeP99Ms", "max stallMs", "active activeCores activeKernelCores activeRunQueueCores gc",
@@ -93,7 +93,8 @@ def profile_processes(roles: dict[int, str], directory: str, symbol_count: int) 
         threads[pid][re.sub(r"[-#]?\d+", "", "_".join(name))] += 1
         exclusive[pid][shorten_symbol(stack[0][1])] += 1
         inclusive[pid].update({shorten_symbol(symbol) for address, symbol in stack
-                               if ("qjfs" in symbol and "$$Lambda" not in symbol) or re.match(r"__x64_sys|try_to_wake_up|schedule$|asm_", symbol)})
+                               if ("qjfs" in symbol and "$$Lambda" not in symbol)
+                               or re.match(r"__x64_sys|try_to_wake_up|schedule$|asm_", symbol)})
     divisor = SAMPLE_HZ * SAMPLE_SECONDS
     printed_roles: Counter[str] = Counter()
     for pid in sorted(threads.keys() & roles.keys(), key=lambda pid: -threads[pid].total()):
