@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class BlockVisitor {
   private static final int MAX_TRACKED_EXPECTED_BLOCKS = 1 << 16;
+ private static final int GROUP_VISIT_COST = 10;
 
   /** Whether a command could improve a block of this pass. */
   boolean hasRepairableBlocks;
@@ -59,6 +60,11 @@ public final class BlockVisitor {
     this.scans = scans;
     this.drainMonitor = drainMonitor;
     this.activeEpoch = activeEpoch;
+  }
+
+  /** Returns the work of the last visit, in units of one replicated block. */
+  int getLastVisitCost() {
+    return block.isGroup() ? GROUP_VISIT_COST : 1;
   }
 
   void beginPass() {

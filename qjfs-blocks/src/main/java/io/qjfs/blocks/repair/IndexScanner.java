@@ -288,13 +288,12 @@ public final class IndexScanner {
     pendingVisits.add(new Visits(blockIds.iterator(), action));
   }
 
-  /** Returns the number of visited blocks. */
+  /** Returns the cost of the visits, in units of one replicated block. */
   private int runVisits(int maxCount) {
     int count = 0;
     for (Visits visits; count < maxCount && (visits = pendingVisits.peek()) != null; ) {
       if (visits.blockIds().hasNext()) {
-        visits.action().accept(visits.blockIds().nextLong());
-        count++;
+        visits.action().accept(visits.blockIds().nextLong()); count += visitor.getLastVisitCost();
       } else {
         pendingVisits.remove();
       }
