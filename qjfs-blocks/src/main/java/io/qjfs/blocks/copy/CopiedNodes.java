@@ -95,9 +95,19 @@ final class CopiedNodes {
         : removeCodes(word);
   }
 
-  /** Like {@link #filterWord}, for the copy of a plain record. */
+  /** Like {@link #filterWord}, for the copy of a plain or compact record. */
   void filterRecord(Row row) {
     int offset = RecordFormat.getCodesOffset(row.word);
+    if (row.isCompactGroup()) {
+      // Every index has its own position, so no code moves.
+      for (int position = row.countPositions() - 1; position >= 0; position--) {
+        RecordFormat.setChar(
+            row.recordBytes,
+            offset + position * Character.BYTES,
+            filterCode(row.getCode(position)));
+      }
+      return;
+    }
     int keptCount = 0;
     for (int position = 0, code; (code = RecordFormat.getCode(row, position)) != 0; position++) {
       RecordFormat.setChar(row.recordBytes, offset + position * Character.BYTES, 0);

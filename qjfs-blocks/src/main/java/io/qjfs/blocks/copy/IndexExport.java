@@ -179,7 +179,7 @@ public final class IndexExport implements AutoCloseable {
         return;
       }
       if (RecordFormat.hasRecord(row.word)
-          && row.isPlain()
+          && (row.isPlain() || row.isCompactGroup())
           && row.generationStamp == INITIAL_GENERATION_STAMP) {
         nodes.filterRecord(row);
         chunk = CopyFormat.writeEntry(row, chunk);

@@ -96,8 +96,7 @@ final class RowAdopter {
       records.markRecord(row.blockId, row.word);
       if (row.isCompactGroup()) {
         filterGroupCodes();
-      }
-      if (!row.isPlain() || !tryClearRecordParities()) {
+      } else if (!row.isPlain() || !tryClearRecordParities()) {
         return false;
       }
     } else {
@@ -107,7 +106,7 @@ final class RowAdopter {
     return true;
   }
 
-  /** Saves a new record for each group. Every index has its own position, so no code moves. */
+  /** No code of a group moves, so a kill leaves each either filtered or not. */
   private void filterGroupCodes() {
     records.copyRecord(row);
     for (int position = row.countPositions() - 1; position >= 0; position--) {
@@ -117,6 +116,7 @@ final class RowAdopter {
         records.setCode(row.word, position, filteredCode);
       }
     }
+    nodes.filterRecord(row);
   }
 
   /** Declines to remove a code, because a kill could leave the next one in two positions. */

@@ -16,7 +16,9 @@ import io.qjfs.blocks.index.ReplicaChecksums;
 import io.qjfs.blocks.node.NodeRegistry;
 import io.qjfs.blocks.node.StorageNode;
 import io.qjfs.blocks.table.BlockTable;
+import io.qjfs.blocks.wire.InternalIds;
 import io.qjfs.blocks.wire.ReplicaState;
+import io.qjfs.common.StripeLayout;
 import io.qjfs.common.memory.NativeMemory;
 import java.nio.ByteBuffer;
 import java.util.Objects;
@@ -143,9 +145,10 @@ final class RowImporter {
   private void storeInSlot(BlockRecord entry) {
     Row row = entry.row;
     Objects.checkIndex(BlockIds.getSlot(row.blockId), table.getSlotLimit());
-    if (row.isPlain()
-        && (RecordFormat.hasLength(row.word)
-            || !InlineRows.isInlineBlock(row.getBlockStamp(), row.getReplication(), null))) {
+    if (row.isCompactGroup()
+        || (row.isPlain()
+            && (RecordFormat.hasLength(row.word)
+                || !InlineRows.isInlineBlock(row.getBlockStamp(), row.getReplication(), null)))) {
       countPlainRow(row);
       index.storeCopiedRecord(row);
       return;
@@ -154,16 +157,40 @@ final class RowImporter {
     storeBlock(entry, true);
   }
 
-  /** Counts a complete block whose codes describe its replicas, all with parity 0. */
+  /** Counts a complete block or group whose codes describe its replicas, all with parity 0. */
   void countPlainRow(Row row) {
     countBlock(row.blockId, row.getReplication());
+    if (row.isCompactGroup()) {
+      countGroupCodes(row);
+      return;
+    }
     long hash =
         ReplicaChecksums.hashReplica(row.blockId, row.getBlockStamp(), row.getLength(), FINALIZED);
     for (int position = 0, code; (code = row.getCode(position)) != 0; position++) {
-      countCode(code, hash, entryCounts, checksums);
-      if (!isSequential) {
-        publishChecksum(RowFormat.getNodeIndex(code), ReplicaChecksums.getRangeIndex(row.blockId));
-      }
+      countReplica(row, code, hash);
+    }
+  }
+
+  private void countGroupCodes(Row row) {
+    StripeLayout layout = row.getLayout();
+    long groupLength = row.getLength();
+    long stamp = row.getBlockStamp();
+    for (int mask = row.getIndexMask(), position = 0; mask != 0; mask &= mask - 1, position++) {
+      int internalIndex = Integer.numberOfTrailingZeros(mask);
+      long hash =
+          ReplicaChecksums.hashReplica(
+              InternalIds.composeInternalId(row.blockId, internalIndex),
+              stamp,
+              layout.getInternalBlockLength(groupLength, internalIndex),
+              FINALIZED);
+      countReplica(row, row.getCode(position), hash);
+    }
+  }
+
+  private void countReplica(Row row, int code, long hash) {
+    countCode(code, hash, entryCounts, checksums);
+    if (!isSequential) {
+      publishChecksum(RowFormat.getNodeIndex(code), ReplicaChecksums.getRangeIndex(row.blockId));
     }
   }
 

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class BlockVisitor {
   private static final int MAX_TRACKED_EXPECTED_BLOCKS = 1 << 16;
- private static final int GROUP_VISIT_COST = 10;
+  private static final int GROUP_VISIT_COST = 10;
 
   /** Whether a command could improve a block of this pass. */
   boolean hasRepairableBlocks;

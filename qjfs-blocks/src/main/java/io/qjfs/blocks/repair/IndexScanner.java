@@ -293,7 +293,8 @@ public final class IndexScanner {
     int count = 0;
     for (Visits visits; count < maxCount && (visits = pendingVisits.peek()) != null; ) {
       if (visits.blockIds().hasNext()) {
-        visits.action().accept(visits.blockIds().nextLong()); count += visitor.getLastVisitCost();
+        visits.action().accept(visits.blockIds().nextLong());
+        count += visitor.getLastVisitCost();
       } else {
         pendingVisits.remove();
       }

@@ -9,7 +9,9 @@ import io.qjfs.blocks.format.BlockRecord;
 import io.qjfs.blocks.format.Replica;
 import io.qjfs.blocks.index.ReplicaChecksums;
 import io.qjfs.blocks.node.StorageNode;
+import io.qjfs.blocks.wire.InternalIds;
 import io.qjfs.blocks.wire.ReplicaState;
+import io.qjfs.common.StripeLayout;
 import io.qjfs.store.inode.BlockConstruction;
 import io.qjfs.store.inode.BlockListener;
 import java.util.List;
@@ -19,8 +21,33 @@ import java.util.random.RandomGenerator;
 /** The blocks and the replicas that an index should have. It reads the lists at each check. */
 record ExpectedIndex(List<TestNode> nodes, List<ExpectedIndex.Block> blocks) {
   record Block(long id, long stamp, long length, int replication, boolean isComplete) {
+    static final StripeLayout LAYOUT = new StripeLayout(StripeLayout.Codec.RS, 2, 1, 1024);
+
+    boolean isGroup() {
+      return replication == LAYOUT.getCode();
+    }
+
+    int countRequiredReplicas() {
+      if (!isGroup()) {
+        return replication;
+      }
+      return LAYOUT.parityUnits()
+          + (isComplete ? LAYOUT.countDataBlocks(length) : LAYOUT.dataUnits());
+    }
+
+    /** Each node stores the same index of every group. */
+    long getReplicaId(TestNode node) {
+      int nodeNumber = Integer.parseInt(node.uuid.substring("node-".length()));
+      return isGroup()
+          ? InternalIds.composeInternalId(id, nodeNumber % LAYOUT.getTotalUnits())
+          : id;
+    }
+
     /** Returns the block after an append, or complete and possibly with another replication. */
     Block changeRandomly(RandomGenerator random) {
+      if (isGroup()) {
+        return new Block(id, stamp, length, replication, true);
+      }
       boolean isAppended = isComplete && random.nextInt(8) == 0;
       int increment = isAppended ? 1 : 0;
       return new Block(
@@ -39,8 +66,13 @@ record ExpectedIndex(List<TestNode> nodes, List<ExpectedIndex.Block> blocks) {
     /** Stores or deletes the node's replica, and returns the entry of its report. */
     StoredReplica updateReplica(TestNode node, boolean isStored) {
       ReplicaState state = isStored ? ReplicaState.FINALIZED : ReplicaState.DELETED;
-      var replica = new StoredReplica(id, stamp, length, state);
-      node.replicas.compute(id, (_, _) -> isStored ? replica : null);
+      long replicaId = getReplicaId(node);
+      long replicaLength =
+          isGroup()
+              ? LAYOUT.getInternalBlockLength(length, InternalIds.getInternalIndex(replicaId))
+              : length;
+      var replica = new StoredReplica(replicaId, stamp, replicaLength, state);
+      node.replicas.compute(replicaId, (_, _) -> isStored ? replica : null);
       return replica;
     }
   }
@@ -68,7 +100,7 @@ record ExpectedIndex(List<TestNode> nodes, List<ExpectedIndex.Block> blocks) {
                 record.blockId,
                 record.generationStamp,
                 length,
-                record.replication,
+                record.isGroup() ? record.getLayout().getCode() : record.replication,
                 record.isComplete()))
         .isEqualTo(expected);
     return record;
@@ -80,13 +112,16 @@ record ExpectedIndex(List<TestNode> nodes, List<ExpectedIndex.Block> blocks) {
     for (TestNode node : nodes) {
       Replica entry =
           record.findReplica(Objects.requireNonNull(server.registry.findNode(node.key)));
-      StoredReplica replica = node.replicas.get(block.id());
+      StoredReplica replica = node.replicas.get(block.getReplicaId(node));
       if (entry == null || entry.state != ReplicaState.EXPECTED) {
         assertThat(
                 entry == null
                     ? null
                     : new StoredReplica(
-                        block.id(), entry.generationStamp, entry.length, entry.state))
+                        record.getReplicaId(entry),
+                        entry.generationStamp,
+                        entry.length,
+                        entry.state))
             .isEqualTo(replica);
       }
     }

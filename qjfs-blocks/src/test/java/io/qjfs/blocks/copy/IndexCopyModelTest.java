@@ -125,7 +125,8 @@ class IndexCopyModelTest {
         }
         recount.finishRecount(restart.pinnedBlocks().size());
         expected.waitForScan(source);
-        expected.assertCounters(source, blocks.stream().mapToLong(Block::replication).sum());
+        expected.assertCounters(
+            source, blocks.stream().mapToLong(Block::countRequiredReplicas).sum());
         expected.assertReplicas(source);
       }
     }
@@ -203,7 +204,7 @@ class IndexCopyModelTest {
     replayEdits();
     finishRecount(restart);
 
-    expected.assertCounters(source, blocks.stream().mapToLong(Block::replication).sum());
+    expected.assertCounters(source, blocks.stream().mapToLong(Block::countRequiredReplicas).sum());
     assertThat(source.registry.getNodes())
         .filteredOn(node -> !node.isLive())
         .extracting(StorageNode::getKey)
@@ -391,11 +392,12 @@ class IndexCopyModelTest {
             blockId,
             INITIAL_GENERATION_STAMP,
             random.nextLong(1, 1L << random.nextInt(1, 31)),
-            random.nextInt(1, 5),
+            random.nextInt(5) == 0 ? Block.LAYOUT.getCode() : random.nextInt(1, 5),
             false);
     blocks.add(block);
     BlockConstruction construction =
-        BlockConstruction.ofTargets(TestServer.getKeys(nodes.subList(0, block.replication())));
+        BlockConstruction.ofTargets(
+            TestServer.getKeys(nodes.subList(0, block.countRequiredReplicas())));
     applyEdit(
         listener ->
             listener.onBlockAdded(blockId, block.stamp(), 0, block.replication(), construction));
