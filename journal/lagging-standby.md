@@ -25,7 +25,7 @@ A candidate holds calls for up to 10 s, and answers one per connection every 200
 but released a call's bytes only when its timer ran, 10 s later. Each resent call thus counted again. By calculation the limit was reached after about 3 s. Then every call was refused at once, and
 clients resent their whole backlog ten times a second, on the CPUs and the heap that the replay needed. The bytes are now released when the call leaves. Any takeover of several seconds had this feedback.
 
-Wrong guesses: that the edits arrive too slowly, one round trip at a time (the sequencer was busy without a gap), and that the retries were timeouts.
+Wrong guesses: that the edits arrive too slowly, one round trip at a time (the sequencer was busy without a gap), and that timeouts explain the retries.
 
 ## What stands in the way of 2 s
 
@@ -42,5 +42,5 @@ The sequencer's 43 groups of about 61,000 edits in the second run, timed by temp
 | The retry table, on another thread | 2,236 |
 
 **The steady rate alone needs 2.2 s,** and the store and the retry table each take that long, so both would have to become twice as fast. The backlog then takes 0.6 s for the median client
-and 3 s for the last, a stock thread that sends its queue one call at a time. The first group's 1.3 s is mostly waiting. We suspect the growth of the heap, because the nodes deliver 7 million queued
+and up to 3 s for the last. The first group's 1.3 s is mostly waiting. We suspect the growth of the heap, because the nodes deliver 7 million queued
 report entries at that moment and ZGC used 2.2 cores; that was not isolated.
