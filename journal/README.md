@@ -118,6 +118,7 @@ paths and figures of their time. The [docs](../README.md#documentation) describe
 ## HDFS behavior and security
 
 - [Snapshots](snapshots.md)
+- [Erasure coding in the namespace](erasure-coding.md)
 - [Finding differences from HDFS](hdfs-differences.md)
 - [Importing an HDFS image](hdfs-import.md)
 - [Permission checks over a whole subtree](subtree-permissions.md)
