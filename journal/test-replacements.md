@@ -63,3 +63,18 @@ a setup or a wording, were judged by their descriptions.
 | Seven system tests use a lease of 5 s | Accepted, because none examines failure detection. They no longer notice a pause between 0.4 and 5 s. |
 | `RetryTableTest.snapshotReleasesItsPagesOnceWhenWritten` | As strict. A second pin shows that writing releases exactly the snapshot's own, and that closing releases no other. |
 | `killNode` and `terminateNode` discard the retained memory | As strict, because the older tests still reach the copy and the checkpoint. But the default restart is then covered only by `RetainedMemoryTest`, `failover-kill` and every other kill of `qjfs fault-test`. |
+
+## A second reading of later changes
+
+By a model that wrote none of them.
+
+| Test | Verdict |
+|---|---|
+| `ReplicaSafetyTest` | Stricter: it has new runs. The spread check now skips blocks of an erased node, but no earlier run combined that check with an erasure. |
+| `OverloadTest`, `RollbackReportTest`, `HeapCommitTest`, `WatchdogTest` | Stricter: cases were added, and no assertion changed. |
+| `ReleasedDataTest` | As strict. All checks still run for each release, and for its backup in `ReleasedBackupTest`. The old disk now returns to a cluster that has been read from, not to a fresh one. |
+| `LongFailureTest` | It no longer notices a *bounded* wait for a slow journal server outside the protocol classes; inside them, the simulation bounds it at 2 ms. An unbounded wait now always fails. Accepted, because the old limits measured the machine. |
+| `LoadCostTest` | Narrower: it finds the quadratic probing that it was written for, but no other slow step. Accepted for the same reason. |
+| `RpcServerTest`, `ClientRedirectionTest` | Five tests went with the code that they tested, which is now in `experiments/`. |
+| `AuditDurabilityTest` on one journal server | **Weaker**, and restored to three: with one, a takeover never chooses between logs of different lengths. |
+| The other classes on one journal server | As strict for their subjects. None names or faults a journal server. |

@@ -34,10 +34,7 @@ class AuditDurabilityTest {
       @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) throws IOException {
     List<String> acknowledgedPaths = new ArrayList<>();
     try (LocalCluster cluster =
-        LocalCluster.newBuilder(directory)
-            .addArguments("--journal-servers=1")
-            .setConfig("journal.lease-timeout", "2s")
-            .start()) {
+        LocalCluster.newBuilder(directory).setConfig("journal.lease-timeout", "2s").start()) {
       // A call that times out is retried, and each reply has an entry. Only a kill may end an
       // attempt.
       Configuration configuration = cluster.loadClientConfiguration();
