@@ -201,6 +201,7 @@ public final class FaultTestCommand implements Callable<Integer> {
             topology.journalServerCount, topology.namespaceServerCount, true, arguments);
     try (var cluster = new FaultCluster(clusterDirectory, proxiedTopology, Map.of());
         var workload = new Workload(cluster.getEndpoints(), options)) {
+      startSnapshotClient(workload);
       List<FaultType> types = Objects.requireNonNullElse(faultTypes, List.of(FaultType.values()));
       try {
         new FaultSchedule(cluster, workload, types, FaultTestCommand::printEvent)
@@ -230,6 +231,7 @@ public final class FaultTestCommand implements Callable<Integer> {
         var workload = new Workload(endpoints, options, callLog);
         var timeline =
             new ServedCallTimeline(outputDirectory, workload::getLatestServedStartNanos)) {
+      startSnapshotClient(workload);
       Path stopFile = outputDirectory.resolve("stop");
       for (int elapsed = 1; elapsed <= seconds && Files.notExists(stopFile); elapsed++) {
         timeline.recordCalls(Duration.ofSeconds(1));
@@ -250,6 +252,12 @@ public final class FaultTestCommand implements Callable<Integer> {
             .ifPresent(workload::addViolation);
       }
       return workload.getReport();
+    }
+  }
+
+  private void startSnapshotClient(Workload workload) {
+    if (contentOptions.usesSnapshots) {
+      workload.startSnapshotClient();
     }
   }
 
@@ -297,6 +305,7 @@ public final class FaultTestCommand implements Callable<Integer> {
         Unknown outcomes     %d
         Repeated changes     %d with the original result, %d expired
         Standby reads        %d
+        Checked snapshots    %d
         Missing locations    %d
         Failovers            %d
         Longest call         %d ms
@@ -311,6 +320,7 @@ public final class FaultTestCommand implements Callable<Integer> {
         report.repeatedChanges(),
         report.expiredRepeats(),
         report.standbyReads(),
+        report.checkedSnapshots(),
         report.missingLocations(),
         report.failovers(),
         report.longestCallMillis(),

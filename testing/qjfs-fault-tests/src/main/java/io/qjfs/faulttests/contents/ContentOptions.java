@@ -25,6 +25,18 @@ public final class ContentOptions {
   boolean noTruncation;
 
   @Option(
+      names = "--snapshots",
+      description = "Clients also take snapshots, and check that they never change.")
+  public boolean usesSnapshots;
+
+  @Option(
+      names = "--ec-policy",
+      paramLabel = "NAME",
+      description =
+          "Writers give half of their new files this erasure coding policy, which must be enabled.")
+  @Nullable String erasureCodingPolicy;
+
+  @Option(
       names = "--manifest",
       paramLabel = "FILE",
       description =

@@ -71,7 +71,7 @@ public final class ContentWorkload implements AutoCloseable {
           .writeValue(
               options.manifestFile,
               writers.stream()
-                  .flatMap(writer -> writer.getFiles().stream())
+                  .flatMap(writer -> writer.getReadableFiles().stream())
                   .map(file -> new ManifestEntry(file.getPath(), file.getContent()))
                   .toList());
     }
@@ -106,7 +106,7 @@ public final class ContentWorkload implements AutoCloseable {
         () -> {
           try (FileSystem fileSystem = endpoints.openFileSystem()) {
             while (!isFinishing) {
-              List<FileHistory> files = writer.getFiles();
+              List<FileHistory> files = writer.getReadableFiles();
               if (!files.isEmpty()) {
                 int index = random.nextBoolean() ? files.size() - 1 : random.nextInt(files.size());
                 recorder.verifyFile(kind, fileSystem, files.get(index));

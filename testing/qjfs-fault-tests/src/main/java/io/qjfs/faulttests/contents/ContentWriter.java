@@ -10,13 +10,18 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.apache.hadoop.fs.CreateFlag;
 import org.apache.hadoop.fs.FSDataOutputStream;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.fs.permission.FsPermission;
 import org.apache.hadoop.hdfs.DistributedFileSystem;
+import org.apache.hadoop.hdfs.client.HdfsDataOutputStream;
+import org.apache.hadoop.hdfs.client.HdfsDataOutputStream.SyncFlag;
 
-/** One sequential client that changes its own files. Only {@link #getFiles} is thread-safe. */
+/**
+ * One sequential client that changes its own files. Only {@link #getReadableFiles} is thread-safe.
+ */
 final class ContentWriter implements Closeable {
   private static final int BLOCK_BYTES = 1 << 20;
   private static final int BUFFER_BYTES = 4096;
@@ -24,6 +29,8 @@ final class ContentWriter implements Closeable {
   private static final int MAXIMUM_FILE_COUNT = 40;
   private static final int MAXIMUM_FLUSH_COUNT = 8;
   private static final int MAXIMUM_WRITE_DELAY_MILLIS = 200;
+  private static final int MAXIMUM_STRIPED_BYTES = 4 * BLOCK_BYTES;
+  private static final int SNAPSHOT_PERIOD = 6;
   private static final short REPLICATION = 3;
   private static final Duration RECOVERY_TIMEOUT = Duration.ofMinutes(3);
 
@@ -37,6 +44,7 @@ final class ContentWriter implements Closeable {
   private final DistributedFileSystem recoveryFileSystem;
 
   private final List<FileHistory> files = new CopyOnWriteArrayList<>();
+  private final ContentSnapshots snapshots;
   private long createdFileCount;
 
   ContentWriter(
@@ -52,22 +60,27 @@ final class ContentWriter implements Closeable {
     this.directory = directory;
     fileSystem = endpoints.openFileSystem();
     recoveryFileSystem = endpoints.openFileSystem();
+    snapshots = new ContentSnapshots(recorder, recoveryFileSystem, directory);
   }
 
-  /** Returns the existing files, with the one that is being changed last. */
-  List<FileHistory> getFiles() {
-    return List.copyOf(files);
+  /** Returns the files of the snapshots and the live files, with the one being changed last. */
+  List<FileHistory> getReadableFiles() {
+    return Stream.concat(snapshots.getFiles().stream(), files.stream()).toList();
   }
 
   /** Verifies a file of an earlier run, and then changes it like any other. */
   void adoptFile(FileHistory file) {
     recorder.verifyFile(CallKind.READ, fileSystem, file);
     recorder.countOperation("adopt");
-    files.add(file);
+    if (file.getPath().contains("/.snapshot/")) {
+      snapshots.adoptFile(file);
+    } else {
+      files.add(file);
+    }
   }
 
   void verifyFiles() {
-    files.forEach(file -> recorder.verifyFile(CallKind.READ, fileSystem, file));
+    getReadableFiles().forEach(file -> recorder.verifyFile(CallKind.READ, fileSystem, file));
   }
 
   /** Creates, changes or deletes one file, and leaves it closed. */
@@ -86,6 +99,9 @@ final class ContentWriter implements Closeable {
         files.add(file);
         changeFile(file);
       }
+      if (isSnapshotDue()) {
+        snapshots.createSnapshot(files, random);
+      }
     } catch (IOException _) {
       // The recorder has counted the failure, which leaves the file's state unknown.
       files.remove(file);
@@ -100,7 +116,27 @@ final class ContentWriter implements Closeable {
     }
   }
 
+  private boolean isSnapshotDue() {
+    return options.usesSnapshots
+        && createdFileCount > 0
+        && !files.isEmpty()
+        && random.nextInt(SNAPSHOT_PERIOD) == 0;
+  }
+
   private void createFile(FileHistory file) throws IOException {
+    if (options.erasureCodingPolicy != null && random.nextBoolean()) {
+      var builder =
+          fileSystem
+              .createFile(toPath(file))
+              .recursive()
+              .blockSize(BLOCK_BYTES)
+              .ecPolicyName(options.erasureCodingPolicy);
+      FSDataOutputStream stream =
+          recorder.timeCall(CallKind.WRITE, "createStriped", file, builder::build);
+      files.add(file);
+      writeStripedStream(file, stream);
+      return;
+    }
     FSDataOutputStream stream =
         recorder.timeCall(
             CallKind.WRITE,
@@ -126,6 +162,26 @@ final class ContentWriter implements Closeable {
   }
 
   private void changeFile(FileHistory file) throws IOException {
+    if (recorder
+        .timeCall(
+            CallKind.WRITE, "getFileStatus", file, () -> fileSystem.getFileStatus(toPath(file)))
+        .isErasureCoded()) {
+      // Such a file can only get new block groups, and would soon be too large to read often.
+      if (file.getContent().computeLength() > MAXIMUM_STRIPED_BYTES) {
+        files.remove(file);
+        deleteFile(file);
+      } else {
+        var flags = EnumSet.of(CreateFlag.APPEND, CreateFlag.NEW_BLOCK);
+        writeStripedStream(
+            file,
+            recorder.timeCall(
+                CallKind.WRITE,
+                "appendStriped",
+                file,
+                () -> fileSystem.append(toPath(file), flags, BUFFER_BYTES, null)));
+      }
+      return;
+    }
     switch (random.nextInt(options.noTruncation ? 1 : 0, 10)) {
       case 0 -> truncateFile(file);
       case 1, 2 -> {
@@ -175,6 +231,13 @@ final class ContentWriter implements Closeable {
         recorder.timeWrite(method, file, isSync ? stream::hsync : stream::hflush);
         file.recordAcknowledgement(method);
         Polling.sleepFor(Duration.ofMillis(random.nextInt(MAXIMUM_WRITE_DELAY_MILLIS)));
+        if (random.nextInt(4) == 0 && isSnapshotDue()) {
+          recorder.timeWrite(
+              "updateLength",
+              file,
+              () -> ((HdfsDataOutputStream) stream).hsync(EnumSet.of(SyncFlag.UPDATE_LENGTH)));
+          snapshots.createSnapshot(files, random);
+        }
       }
       if (random.nextBoolean()) {
         writeSegment(file, stream);
@@ -196,6 +259,24 @@ final class ContentWriter implements Closeable {
     }
   }
 
+  /** A striped stream cannot flush, so only its close acknowledges bytes. */
+  private void writeStripedStream(FileHistory file, FSDataOutputStream stream) throws IOException {
+    try {
+      for (int count = random.nextInt(MAXIMUM_FLUSH_COUNT); count > 0; count--) {
+        writeSegment(file, stream, random.nextInt(1, BLOCK_BYTES));
+        Polling.sleepFor(Duration.ofMillis(random.nextInt(MAXIMUM_WRITE_DELAY_MILLIS)));
+      }
+      if (random.nextInt(4) > 0) {
+        recorder.timeWrite("close", file, stream::close);
+        file.recordAcknowledgement("close");
+        return;
+      }
+    } catch (IOException _) {
+      // The recorder has counted the failure. The acknowledged bytes must still survive.
+    }
+    killWriter(file);
+  }
+
   private void writeSegment(FileHistory file, FSDataOutputStream stream) throws IOException {
     int length =
         switch (random.nextInt(32)) {
@@ -203,6 +284,11 @@ final class ContentWriter implements Closeable {
           case 1 -> random.nextInt(1, BLOCK_BYTES);
           default -> random.nextInt(1, SMALL_WRITE_BYTES);
         };
+    writeSegment(file, stream, length);
+  }
+
+  private void writeSegment(FileHistory file, FSDataOutputStream stream, int length)
+      throws IOException {
     var segment = new Content.Segment(random.nextLong(), length);
     file.recordWrite(segment);
     recorder.timeWrite("write", file, () -> stream.write(segment.generateBytes()));

@@ -61,7 +61,7 @@ record OperationGenerator(RandomGenerator random, String directory) {
     return random.nextInt(100_000, 1_000_000);
   }
 
-  private List<String> generatePath() {
+  List<String> generatePath() {
     List<String> path = new ArrayList<>(List.of(directory));
     for (int depth = chooseElement(WEIGHTED_DEPTHS); depth > 0; depth--) {
       path.add(chooseElement(WEIGHTED_NAMES));

@@ -15,7 +15,7 @@ import java.util.Optional;
 import java.util.concurrent.Semaphore;
 
 /** All calls on one directory, which is the unit of checking. Thread-safe. */
-final class Round {
+final class Round implements WorkloadClient.CallRecorder {
   /** Each probing change that is pending or has an unknown outcome can double the search. */
   private static final int MAXIMUM_UNRESOLVED_PROBES = 4;
 
@@ -34,7 +34,8 @@ final class Round {
     return directory;
   }
 
-  synchronized void recordCall(Call call) {
+  @Override
+  public synchronized void recordCall(Call call) {
     if (call.hasUnknownResult() && call.hasNoEffect()) {
       return;
     }

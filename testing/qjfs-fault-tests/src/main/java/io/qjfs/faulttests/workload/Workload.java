@@ -79,6 +79,11 @@ public final class Workload implements AutoCloseable {
     }
   }
 
+  /** Adds a client that changes a directory with snapshots, and checks that they never change. */
+  public void startSnapshotClient() {
+    startTask(new SnapshotClient(context, random.split())::runOperations);
+  }
+
   public WorkloadReport getReport() {
     return context.statistics.createReport();
   }

@@ -25,16 +25,17 @@ record WorkloadClient(
   private static final int MAXIMUM_BLOCKS_PER_FILE = 2;
   private static final int MAXIMUM_COMPLETE_ATTEMPTS = 5;
 
+  @FunctionalInterface
+  interface CallRecorder {
+    void recordCall(Call call);
+  }
+
   /** Runs random operations until the workload is finishing. */
   void runOperations(RoundSequence rounds) throws IOException, InterruptedException {
     long delayBoundNanos = 2 * context.options.callDelay().toNanos();
     while (!context.finishing) {
       Round round = rounds.acquireRound();
-      Operation operation =
-          new OperationGenerator(random, round.getDirectory()).generateOperation();
-      if (performCall(round, operation) instanceof Result.Allocated(long fileId)) {
-        writeFile(round, operation.path(), fileId);
-      }
+      runOperation(round, new OperationGenerator(random, round.getDirectory()).generateOperation());
       rounds.releaseRound(round);
       strategy.checkRetryTable();
       Round expiredRound = rounds.pollExpiredRound();
@@ -48,6 +49,13 @@ record WorkloadClient(
     strategy.checkRetryTable();
   }
 
+  /** Runs {@code operation}, and writes and closes the file that it opens. */
+  void runOperation(CallRecorder round, Operation operation) throws InterruptedException {
+    if (performCall(round, operation) instanceof Result.Allocated(long fileId)) {
+      writeFile(round, operation.path(), fileId);
+    }
+  }
+
   /** Reads the round's whole tree, deletes it and checks the history. */
   void finishRound(Round round) throws InterruptedException {
     List<String> path = List.of(round.getDirectory());
@@ -56,7 +64,8 @@ record WorkloadClient(
     round.checkHistory();
   }
 
-  private void writeFile(Round round, List<String> path, long fileId) throws InterruptedException {
+  private void writeFile(CallRecorder round, List<String> path, long fileId)
+      throws InterruptedException {
     boolean hasStorage = !context.endpoints.simulatorAddresses().isEmpty();
     long lastBlockId = 0;
     for (int count = hasStorage ? random.nextInt(MAXIMUM_BLOCKS_PER_FILE + 1) : 0;
@@ -100,7 +109,7 @@ record WorkloadClient(
     }
   }
 
-  private Result performCall(Round round, Operation operation) throws InterruptedException {
+  private Result performCall(CallRecorder round, Operation operation) throws InterruptedException {
     long startNanos = System.nanoTime();
     Result result = Result.UNKNOWN;
     try {

@@ -13,6 +13,7 @@ import java.util.List;
  * @param repeatedChanges answered changes that were sent again and got their original result
  * @param expiredRepeats repeated or retried changes whose outcome had left the retry table
  * @param standbyReads reads that another server than the last known active answered
+ * @param checkedSnapshots times that a whole snapshot was read and compared
  * @param missingLocations complete blocks that a read returned without a location
  * @param failovers times that answers began to come from another server
  * @param longestCallMillis the longest call of a client that fails over
@@ -28,6 +29,7 @@ public record WorkloadReport(
     long repeatedChanges,
     long expiredRepeats,
     long standbyReads,
+    long checkedSnapshots,
     long missingLocations,
     long failovers,
     long longestCallMillis,

@@ -18,6 +18,7 @@ final class WorkloadStatistics {
   final LongAdder repeatedChanges = new LongAdder();
   final LongAdder expiredRepeats = new LongAdder();
   final LongAdder standbyReads = new LongAdder();
+  final LongAdder checkedSnapshots = new LongAdder();
   final LongAdder missingLocations = new LongAdder();
   final LongAccumulator longestCallNanos = new LongAccumulator(Math::max, 0);
   final LongAccumulator latestReadStartNanos = new LongAccumulator(Math::max, Long.MIN_VALUE);
@@ -66,6 +67,7 @@ final class WorkloadStatistics {
         repeatedChanges.sum(),
         expiredRepeats.sum(),
         standbyReads.sum(),
+        checkedSnapshots.sum(),
         missingLocations.sum(),
         failoverCount,
         TimeUnit.NANOSECONDS.toMillis(longestCallNanos.get()),

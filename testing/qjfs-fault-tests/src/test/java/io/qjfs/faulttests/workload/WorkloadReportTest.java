@@ -13,6 +13,6 @@ class WorkloadReportTest {
   }
 
   private static WorkloadReport createReport(long missingLocations) {
-    return new WorkloadReport(10, 10, 5, 0, 0, 0, 0, 0, missingLocations, 0, 1, 0, List.of());
+    return new WorkloadReport(10, 10, 5, 0, 0, 0, 0, 0, 0, missingLocations, 0, 1, 0, List.of());
   }
 }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.qjfs.common.admin.Json;
+import io.qjfs.faulttests.workload.TreeImage;
 import io.qjfs.harness.LocalCluster;
 import io.qjfs.harness.Polling;
 import java.io.IOException;
@@ -146,6 +147,39 @@ class RollbackTest {
         assertThat(readFile(new Path(path))).isEqualTo(path);
       }
       assertThat(fileSystem.getFileBlockLocations(rewrittenPath, 0, 1)[0].getHosts()).isEmpty();
+    }
+  }
+
+  @Test
+  void restoreKeepsSnapshotsWhateverHappensToTheirFiles() throws IOException {
+    List<String> paths = List.of("/deleted-before", "/deleted-after", "/appended", "/truncated");
+    for (String path : paths) {
+      writeFile(path);
+    }
+    String backupFile;
+    TreeImage expected;
+    try (DistributedFileSystem fileSystem = cluster.openFileSystem()) {
+      expected = TreeImage.readTree(fileSystem.getClient().getNamenode(), "");
+      fileSystem.allowSnapshot(new Path("/"));
+      fileSystem.createSnapshot(new Path("/"), "saved");
+      fileSystem.delete(new Path("/deleted-before"), false);
+      backupFile = createBackup();
+      fileSystem.delete(new Path("/deleted-after"), false);
+      appendAndSync(fileSystem, new Path("/appended")).close();
+      var truncatedPath = new Path("/truncated");
+      fileSystem.truncate(truncatedPath, 1);
+      Polling.waitUntil("the truncation", TIMEOUT, () -> fileSystem.isFileClosed(truncatedPath));
+    }
+
+    restoreBackup(backupFile);
+
+    try (DistributedFileSystem fileSystem = cluster.openFileSystem()) {
+      for (String path : paths) {
+        assertThat(readFile(new Path("/.snapshot/saved" + path))).isEqualTo(path);
+      }
+      assertThat(TreeImage.readTree(fileSystem.getClient().getNamenode(), "/.snapshot/saved"))
+          .isEqualTo(expected);
+      assertThat(readFile(new Path("/truncated"))).isEqualTo("/truncated");
     }
   }
 

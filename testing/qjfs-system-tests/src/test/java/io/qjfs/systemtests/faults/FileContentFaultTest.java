@@ -66,6 +66,7 @@ class FileContentFaultTest {
         "--seconds=" + seconds,
         "--groups=1",
         "--call-delay-micros=10000",
+        "--snapshots",
         "--writers=3");
   }
 }
