@@ -2,6 +2,7 @@ package io.qjfs.systemtests.compatibility;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.qjfs.harness.Commands;
 import io.qjfs.harness.LocalCluster;
 import io.qjfs.harness.Polling;
 import io.qjfs.harness.PortRange;
@@ -13,14 +14,19 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
 import java.util.Random;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FileStatus;
 import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.fs.permission.FsPermission;
 import org.apache.hadoop.hdfs.DistributedFileSystem;
+import org.apache.hadoop.hdfs.protocol.HdfsFileStatus;
 import org.apache.hadoop.util.VersionInfo;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
@@ -143,26 +149,11 @@ class ApacheServicesTest {
   void distCpCopiesContentAndAttributes() throws Exception {
     for (int index = 0; index < COPIED_FILE_COUNT; index++) {
       Path file = new Path("/source/" + index);
-      try (var output = fileSystem.create(file, false, 4096, (short) 1, BLOCK_BYTES)) {
-        output.write(DATA, 0, index * 50_000);
-      }
+      writeFile(file, index * 50_000);
       fileSystem.setOwner(file, "alice", "lab");
       fileSystem.setPermission(file, new FsPermission("640"));
     }
-    var job =
-        CompletableFuture.supplyAsync(
-            () ->
-                ExternalPrograms.runJava(
-                    cluster,
-                    classpath,
-                    "--add-opens=java.base/java.lang=ALL-UNNAMED",
-                    "org.apache.hadoop.tools.DistCp",
-                    "-Dmapreduce.framework.name=local",
-                    "-Dhadoop.tmp.dir=" + directory.resolve("job"),
-                    "-Dmapreduce.jobtracker.staging.root.dir=" + directory.resolve("staging"),
-                    "-prbugpt",
-                    "/source",
-                    "/target"));
+    var job = startDistCp("-prbugpt /source /target");
 
     ExternalClientsTest.killActiveOnceCreated(cluster, "/target", job);
 
@@ -176,6 +167,89 @@ class ApacheServicesTest {
           .returns(source.getPermission(), FileStatus::getPermission)
           .returns(source.getModificationTime(), FileStatus::getModificationTime);
     }
+  }
+
+  @Test
+  void distCpAppliesTheDifferenceOfTwoSnapshots() throws Exception {
+    Path source = new Path("/primary");
+    Path target = new Path("/replica");
+    for (Path root : List.of(source, target)) {
+      for (String name :
+          List.of("kept", "deleted", "appended", "truncated", "x", "y", "a/b/file", "out/file")) {
+        writeFile(new Path(root, name), 100_000 * name.length());
+      }
+      fileSystem.allowSnapshot(root);
+      fileSystem.createSnapshot(root, "first");
+    }
+    long movedFileId = getFileId(new Path(target, "a/b/file"));
+    fileSystem.delete(new Path(source, "deleted"), false);
+    try (var output = fileSystem.append(new Path(source, "appended"))) {
+      output.write(DATA, 800_000, BLOCK_BYTES);
+    }
+    fileSystem.truncate(new Path(source, "truncated"), 1000);
+    Polling.waitUntil(
+        "the truncation", TIMEOUT, () -> fileSystem.isFileClosed(new Path(source, "truncated")));
+    writeFile(new Path("/primary/y"), 7);
+    writeFile(new Path("/incoming/file"), 11);
+    for (String move :
+        List.of("x swap", "y x", "swap y", "a/b b", "a b/a", "out /outgoing", "/incoming in")) {
+      String[] names = move.split(" ", -1);
+      assertThat(fileSystem.rename(new Path(source, names[0]), new Path(source, names[1])))
+          .isTrue();
+    }
+    for (int index = 0; index < COPIED_FILE_COUNT; index++) {
+      writeFile(new Path(source, "b/a/new/" + index), index * 1000);
+    }
+    Path snapshot = fileSystem.createSnapshot(source, "second");
+    fileSystem.delete(new Path(source, "b"), true);
+
+    var job = startDistCp("-pb -update -diff first second /primary /replica");
+    ExternalClientsTest.killActiveOnceCreated(cluster, "/replica/b/a/new", job);
+
+    job.get().getOutputOrThrow();
+    Map<String, Long> lengths = listLengths(target);
+    assertThat(lengths).hasSize(COPIED_FILE_COUNT + 7).isEqualTo(listLengths(snapshot));
+    for (var file : lengths.entrySet()) {
+      assertContent(fileSystem, new Path(target + file.getKey()), file.getValue().intValue());
+    }
+    assertThat(getFileId(new Path(target, "b/file")))
+        .as("ID of a file that was moved, not copied")
+        .isEqualTo(movedFileId);
+  }
+
+  private void writeFile(Path path, int length) throws IOException {
+    try (var output = fileSystem.create(path, true, 4096, (short) 1, BLOCK_BYTES)) {
+      output.write(DATA, 0, length);
+    }
+  }
+
+  private long getFileId(Path path) throws IOException {
+    return ((HdfsFileStatus) fileSystem.getFileStatus(path)).getFileId();
+  }
+
+  /** Returns the length of each file, by its path below {@code root}. */
+  private Map<String, Long> listLengths(Path root) throws IOException {
+    Map<String, Long> lengths = new TreeMap<>();
+    for (var files = fileSystem.listFiles(root, true); files.hasNext(); ) {
+      FileStatus file = files.next();
+      lengths.put(
+          file.getPath().toUri().getPath().substring(root.toUri().getPath().length()),
+          file.getLen());
+    }
+    return lengths;
+  }
+
+  private static CompletableFuture<Commands.Result> startDistCp(String arguments) {
+    Stream<String> command =
+        Stream.of(
+            "--add-opens=java.base/java.lang=ALL-UNNAMED",
+            "org.apache.hadoop.tools.DistCp",
+            "-Dmapreduce.framework.name=local",
+            "-Dhadoop.tmp.dir=" + directory.resolve("job"),
+            "-Dmapreduce.jobtracker.staging.root.dir=" + directory.resolve("staging"));
+    String[] words =
+        Stream.concat(command, Arrays.stream(arguments.split(" "))).toArray(String[]::new);
+    return CompletableFuture.supplyAsync(() -> ExternalPrograms.runJava(cluster, classpath, words));
   }
 
   private static void assertContent(FileSystem reader, Path path, int length) throws IOException {
