@@ -56,6 +56,8 @@ record ReloadService(LiveConfig config, NamespaceOptions options, AuditLog audit
 
   /** Runs {@code onReloaded} on the event loop, or fails the call. */
   void startReload(RpcCall call, Executor eventLoop, Runnable onReloaded) {
+    // Every such call has an empty response, and dfsadmin does not repeat it after a timeout.
+    call.keepAliveUntilReply(new byte[0]);
     Thread.startVirtualThread(
         () -> {
           try {

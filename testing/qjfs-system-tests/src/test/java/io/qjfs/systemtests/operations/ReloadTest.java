@@ -17,6 +17,7 @@ import java.nio.file.Path;
 import java.security.PrivilegedExceptionAction;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 import org.apache.hadoop.conf.Configuration;
@@ -140,6 +141,22 @@ class ReloadTest {
     Files.writeString(excludeFile, "");
     runDfsAdmin("-refreshNodes");
     assertThat(getNode(fileSystem).isInService()).isTrue();
+    checkSlowRefresh(excludeFile);
+  }
+
+  /** Each read of the named pipe takes twice the client's timeout. */
+  private void checkSlowRefresh(Path excludeFile) throws Exception {
+    Files.delete(excludeFile);
+    Commands.runCommand(List.of("mkfifo", excludeFile.toString()), Map.of()).getOutputOrThrow();
+    String script = "while :; do exec 3>\"$0\"; sleep 2; exec 3>&-; sleep 1; done";
+    Process writer = new ProcessBuilder("sh", "-c", script, excludeFile.toString()).start();
+    try {
+      runDfsAdmin("-refreshNodes");
+    } finally {
+      writer.destroyForcibly().waitFor();
+    }
+    Files.delete(excludeFile);
+    Files.createFile(excludeFile);
   }
 
   private static boolean fails(Callable<?> call) throws Exception {
