@@ -50,19 +50,28 @@ XOR-2-1, for a third of the groups in theory.
    node, and a lost one could not have been reconstructed. A node with only an excess or invalid replica is now a target.
 2. **A move refused nearly full nodes** (seeds 50 and 81), although a copy for the spread of a replicated block accepts them.
 
+The eight `group-*` mutations are caught.
+
 ## Figures
 
-`GroupBenchmark 12000000 3600`: RS-6-3, two thirds full, 8.1 internal blocks per group, 200 racks. CPU time of one thread, with a profiler, on a busy machine; one run.
+`GroupBenchmark 12000000 3600`: RS-6-3, two thirds full, 8.1 internal blocks per group, 200 racks. CPU time of one thread on a shared machine, one run each.
+The machine was busier in the second run, as the rows with unchanged code show.
 
-| Per group | First version |
-|---|---|
-| Index memory | 27.4 bytes |
-| Load from a checkpoint | 162 ns |
-| First report; repeated report, per internal block | 131; 21 ns |
-| Locating | 1.0 µs |
-| Choosing nine targets | 2.7 µs |
-| Scan | 171 to 201 ns |
-| Export; import of a peer copy | 268; 372 ns |
+| Per group | First version | With the last two changes |
+|---|---|---|
+| Index memory | 27.4 bytes | 27.4 bytes |
+| Load from a checkpoint (unchanged) | 162 ns | 228 ns |
+| First report; repeated report, per internal block (unchanged) | 131; 21 ns | 213; 40 ns |
+| Locating (unchanged) | 1.0 µs | 2.4 µs |
+| Choosing nine targets | 2.7 µs | 8.9 µs |
+| Scan. Change: count racks in 16 buckets before the exact check | 171 to 201 ns | 170 ns |
+| Export; import of a peer copy. Change: no decoding | 268; 372 ns | 120; 174 ns |
+
+Extrapolated: if a third of 1.1 billion blocks become 61 million groups, those take 1.7 GB in place of 3.9 GB, a scan takes 10 s more of CPU time, and their first reports 65 s.
+
+A site without groups has the same 13.51 bytes per block before and after (`BlockManagerBenchmark 20000000 400 1 AGED`). Its speed is not settled to 2%.
+Two pairs of runs at a load average of about 200 gave 159 and 186 ns per replica of a first report before, and 154 and 179 after. Lookups took 953 and 1,201 ns before, and 1,569 and 1,498 after;
+incremental reports 1,684 and 1,813 before, and 2,363 and 2,228 after. The unchanged allocator varied from 26 to 98 ns in the same runs. Repeat this on a quiet machine.
 
 The first fallback of the placement built an exact pool for each of the nine targets and scanned it for every suitability and rack limit. With all of 3,600
 nodes stale, 200,000 allocations did not finish in nine minutes. It now uses the cached pools until the last resort.
@@ -70,5 +79,5 @@ nodes stale, 200,000 allocations did not finish in nine minutes. It now uses the
 ## Open
 
 - A group with a second replica of an index has a detailed record, which the maintenance thread decodes in every pass. The scan's workers judge the same case for replicated blocks.
-  This slows passes while many nodes are decommissioned, or after they return from the dead. It was not measured.
+  This slows passes while many nodes are decommissioned, or after they return from the dead. A visit takes about 25 µs, so it counts as ten toward a step.
 - Pending deletions of two actives can together misplace a group until the next scan. They cannot cost it an index.
