@@ -50,3 +50,36 @@ The cache gains nothing again. Samples of the warm-up's thread show 3% in linkin
 instead of 24 to 31, so one cluster had ended with more code left to compile. Several clusters were [rejected before](retained-memory.md#more-threads-do-not-reach-8-s), when the passes occupied the cores.
 
 A warm spare JVM was not built: it needs a proxy for signals, output and the process ID, and a second heap.
+
+## Results
+
+**Before** (fab90c4c): `failover-kill` at scale 1, four kills on one cluster, on 32 cores of a moderately busy host. The limit is about 3 s.
+
+| Figure | Runs |
+|---|---|
+| Warm, s | 14.8; 14.3; 14.9; 14.3 |
+| Slowest call of the return, ms | 528; 500; 389; 326 |
+| Index pass; store pass; retry table, s | 7.6 to 8.4; 3.1 to 3.7; 1.6 to 2.1 |
+| `double-failure`, one run: stall at the second kill, ms | 188 |
+
+The phases of the first kill. Half, 90% and the last of the storage nodes were known after 13, 13 and 14 s, so there is no tail. Cores are user, kernel, and threads that wait for a CPU.
+
+| Phase | s | Latency p50/p99/max, ms | Restarting server | Active | Idle cores |
+|---|---|---|---|---|---|
+| Start command and process | 3.6 | 4/34/120 | 3.7/0.9/2.7 | 6.6/3.3/4.3 | 7.9 |
+| Tables | 9.3 | 7.6/45/396 | 9.8/0.4/2.4 | 5/3.2/7 | 5.8 |
+| Replay | 2 | 9.9/136/528 | 9/1.6/10 | 4.1/3/6.8 | 5.8 |
+
+**After: the same table was not measured.** The one attempt ran on an overloaded host, and timed out before its first restart. So it is not known whether the return meets 8 s and 100 ms, nor what
+the earlier start of the process and of the warm-up gain. What was measured:
+
+| Size | Taking over the tables, s | Deferred passes: store; index, s | Note |
+|---|---|---|---|
+| Scale 1, before | 9.2 to 10.0 | | Six restarts |
+| Scale 2.5, one server, `restart-all` (91300e29) | 5.6 | | One run on a busy host. It was the active about 11 s after the start command. |
+| Scale 0.02, 9 overloaded cores | 3.3; 3.5 | 1.4; 1.5 and 0.4; 2.8 | Warm after 24 s, all of it the warm-up |
+
+At scale 2.5, the namespace took 3.7 of the 5.6 s. That is the remaining pass over the directory rows, which rebuilds their heights and the set of used numbers. It still grows with the size. Retaining both, with
+an undo record for each change of a height, would remove it.
+
+Reboot, cold start and the copy pacer's last fix were not measured at full size either.
