@@ -30,11 +30,11 @@ The store needed no hook. Its pass had reset birth versions and undo positions, 
 
 ## A restart during a decommissioning
 
-It took 66 s. **Wrong guess:** an overflowing undo log. A decommissioning asks every node that shares a block with the leaving ones for a full report, as a proof for the current epoch.
+It took 66 s, and we first suspected an overflowing undo log. A decommissioning asks every node that shares a block with the leaving ones for a full report, as a proof for the current epoch.
 A required report made the node's locations count as doubtful, so the point lacked nearly all nodes, and the server preferred a copy. Deletions and the verification of a copy made the
 same request. All three now keep the locations. The reports themselves still invalidate their nodes, so during a wave of them the point is renewed every second.
 
-The cause was found by reading, and is reproduced in `IndexCopyModelTest`. The scenario was not repeated at full size.
+That cause was found by reading, not from the log of that run, and is reproduced in `IndexCopyModelTest`. The scenario was not repeated at full size.
 
 ## The warm-up
 
@@ -83,3 +83,9 @@ At scale 2.5, the namespace took 3.7 of the 5.6 s. That is the remaining pass ov
 an undo record for each change of a height, would remove it.
 
 Reboot, cold start and the copy pacer's last fix were not measured at full size either.
+
+## Kills
+
+A round of `restart-soak` took 58 s on 3 busy cores even with 80,000 inodes, because a server's start dominates. At its load, a kill also rarely interrupts a change. So `KilledStoreTest` and
+`KilledIndexTest` run a child that changes the tables without a pause, and a kill costs 0.7 to 1.3 s. About half of the kills precede the end of the deferred pass; a later child then verifies their effects.
+They passed 540 kills, 300 of them on the published code. They include no journal, checkpoint or image. The soak's rounds that load an image have not been run.
