@@ -16,6 +16,7 @@ public enum Scenario {
   SATURATION(ThroughputScenarios::runSaturation, 10, 0, Requirement.NONE),
   STOCK_CLIENTS(ThroughputScenarios::runStockClients, 10, 0, Requirement.NONE),
   THROUGHPUT(ThroughputScenarios::runPipelined, 60, 0, Requirement.NONE),
+  THROUGHPUT_KILL(ThroughputScenarios::runKillAtHeldRate, 60, 1, Requirement.FAULTS),
   THROUGHPUT_UNPIPELINED(RateTrials::runSearch, 60, 0, Requirement.NONE),
   OVERLOAD(createOverloadBody(true, null), 10, 0, Requirement.NONE),
   OVERLOAD_UNPIPELINED(createOverloadBody(false, null), 10, 0, Requirement.NONE),
@@ -148,6 +149,7 @@ public enum Scenario {
   /** Returns whether a namespace server restarts, and so replays the edits after a checkpoint. */
   public boolean restartsServer() {
     return this == FAILOVER_KILL
+        || this == THROUGHPUT_KILL
         || this == FAILOVER_TERM
         || this == DOUBLE_FAILURE
         || this == DOUBLE_FAILURE_EARLY

@@ -1,5 +1,6 @@
 package io.qjfs.bench.scenario;
 
+import io.qjfs.bench.scenario.ServerFaults.Action;
 import io.qjfs.bench.workload.LoadSample;
 import java.io.IOException;
 import java.util.List;
@@ -21,6 +22,22 @@ final class ThroughputScenarios {
 
   static LoadSample runPipelined(ScenarioRun run) throws IOException {
     return runWithPipelining(run, RateTrials::runSearch);
+  }
+
+  /** Kills the active under the highest rate that has held. */
+  static LoadSample runKillAtHeldRate(ScenarioRun run) throws IOException {
+    return runWithPipelining(
+        run,
+        _ -> {
+          double rate = RateTrials.runSearch(run).getOperationsPerSecond();
+          if (rate == 0) {
+            throw new IOException("No rate held, so the active was not killed");
+          }
+          run.getResult().putFigure("heldOperationsPerSecond", rate);
+          startRate(run, rate);
+          run.getLoad().takeSample();
+          return FailoverScenarios.runRestart(run, Action.KILL, Action.START);
+        });
   }
 
   /** The load of {@code throughput} at the rate of its target, without a search. */
