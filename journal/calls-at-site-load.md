@@ -56,6 +56,25 @@ At 1.3 GB/s of allocation, a soft limit of 1 GiB keeps the collector running. At
 **The sequencer then limits the rate.** It runs for 0.88 of a core at about 110,000 edits per second, or 8 µs each, and 690,000 operations/s allow 3.8. Its profile is flat too: applying is
 three eighths, and planning a fifth. All processes together need 72 µs per operation there, or 50 cores at the target.
 
+## The rate that holds, and a kill at that rate
+
+One run of `steady throughput-kill --report-interval-ms 1` with pacing and priority, on another host, after snapshots and erasure coding had been added. It had no wrong answer, failed call or dropped audit entry.
+`steady` took 117 µs, at a p99 of 5.7 / 9.3 ms, while the host took 0.4 cores. Whether the host or the new features explain the difference from 107 µs is open.
+
+The search held 116,000 operations/s for 60 s, at a p99 of 9.3 ms and a lag of 32 ms. That is 54% of the closed loop's 212,000. A probe of 130,000 failed.
+**Latency limits this rate, not CPU time:** 17 cores were idle, and the change p99 is 9 to 13 ms at every rate from 90,000 to 130,000, as it nearly is at the site's load. The driver's delay is 1.6 ms of that.
+
+| Phase of the kill, on 256 connections | s | Read p50 / p99, slowest call, ms | Idle cores |
+|---|---|---|---|
+| Before | 1.1 | 2.2 / 5.5, 15 | 17 |
+| Takeover | 0.6 | 2.7 / 44, 62 | 12 |
+| One server | 60 | 2.0 / 5.4, 93 | 17 |
+| Process start | 2.8 | 2.8 / 12, 155 | 8.5 |
+| Taking over the retained tables | 4.1 | 4.8 / 33, 349 | 6.4 |
+| Replay of the 60 s | 9.4 | 6.9 / 77, 577 | 5.5 |
+
+The standby was warm after 17.2 s. Its replay takes 12 cores, and the slowest calls coincide with it.
+
 ## Low load
 
 `steady --scale 0.002 --site fresh --empty-files --load 0.035`, 2,770 operations/s on 10 cores of a shared machine, two alternating runs, before the priority.

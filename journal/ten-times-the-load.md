@@ -9,6 +9,7 @@
 | Retained edits | 5 minutes | 30 s, less than a peer copy takes | 5 minutes |
 | An audit disk that is slower than the load | Drops entries | The same, and 73 MB/s are needed | Delays changes |
 
+The rules have module tests, but no cluster has run at that rate: [one machine holds 116,000 operations/s](calls-at-site-load.md).
 No stored format changed: evictions are already part of each batch, so a standby of any release follows them.
 
 ## Retry table
