@@ -55,3 +55,6 @@ The benchmark's sites at scale 0.01, with 4 million inodes. On the striped one, 
 | Blocks and groups | 11.02 million | 8.67 million, of which 1.50 million are groups |
 | Replicas and internal blocks | 33.2 million | 32.4 million |
 | Namespace tables | 178.0 MB | 176.5 MB |
+
+`MethodBenchmark` without erasure coding, on three cores of a busy machine: the sum of its 32 stages was 100.5 and 99.8 µs before the namespace's part,
+and 100.5 µs with it, in one run. A `create` and a listing allocate 8 bytes more. Both sides have the store's and the index's parts.
