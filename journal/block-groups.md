@@ -70,8 +70,8 @@ The machine was busier in the second run, as the rows with unchanged code show.
 Extrapolated: if a third of 1.1 billion blocks become 61 million groups, those take 1.7 GB in place of 3.9 GB, a scan takes 10 s more of CPU time, and their first reports 65 s.
 
 A site without groups has the same 13.51 bytes per block before and after (`BlockManagerBenchmark 20000000 400 1 AGED`). Its speed is not settled to 2%.
-Two pairs of runs at a load average of about 200 gave 159 and 186 ns per replica of a first report before, and 154 and 179 after. Lookups took 953 and 1,201 ns before, and 1,569 and 1,498 after;
-incremental reports 1,684 and 1,813 before, and 2,363 and 2,228 after. The unchanged allocator varied from 26 to 98 ns in the same runs. Repeat this on a quiet machine.
+In seven pairs of runs, with 4 to 20 million blocks at load averages of 90 to 200, a first report took 134 to 186 ns per replica before and 136 to 179 after,
+and a lookup 829 to 1,520 ns before and 808 to 1,569 after. Lookups were slower after the change in five of the seven pairs. Repeat this on a quiet machine.
 
 The first fallback of the placement built an exact pool for each of the nine targets and scanned it for every suitability and rack limit. With all of 3,600
 nodes stale, 200,000 allocations did not finish in nine minutes. It now uses the cached pools until the last resort.
