@@ -137,6 +137,7 @@ paths and figures of their time. The [docs](../README.md#documentation) describe
 - [Review of the documented caveats](caveat-review.md)
 - [Independent checks of the fixes since 0.2.0](independent-checks.md)
 - [Independent check of 0.4.0](check-of-0.4.0.md)
+- [Comparing snapshots and erasure coding with HDFS](differential-features.md)
 
 ## Benchmarks and runs
 

@@ -28,6 +28,7 @@ import org.apache.hadoop.fs.permission.FsAction;
 import org.apache.hadoop.fs.permission.FsCreateModes;
 import org.apache.hadoop.fs.permission.FsPermission;
 import org.apache.hadoop.hdfs.DFSClient;
+import org.apache.hadoop.hdfs.DFSStripedOutputStream;
 import org.apache.hadoop.hdfs.XAttrHelper;
 import org.apache.hadoop.hdfs.client.HdfsDataOutputStream;
 import org.apache.hadoop.hdfs.client.HdfsDataOutputStream.SyncFlag;
@@ -35,7 +36,11 @@ import org.apache.hadoop.hdfs.protocol.ClientProtocol;
 
 /** Generates valid and invalid operations, mostly on paths in or next to the current tree. */
 final class OperationGenerator {
-  private static final int BLOCK_SIZE = 1024;
+  static final int BLOCK_SIZE = 1024;
+
+  /** The only built-in erasure coding policy that three DataNodes can store. */
+  static final String STORABLE_POLICY = "XOR-2-1-1024k";
+
   private static final List<String> USERS =
       List.of(ComparedSystem.SUPERUSER, "admin", "alice", "alice", "bob", "carol");
   private static final List<String> NAMES =
@@ -74,6 +79,14 @@ final class OperationGenerator {
   }
 
   record Operation(String user, String name, List<?> arguments, Action action) {
+    boolean isRead() {
+      return name.matches("(get|list|is|check|read).*");
+    }
+
+    Operation withUser(String otherUser) {
+      return new Operation(otherUser, name, arguments, action);
+    }
+
     /** Returns the result or the exception. */
     Object runOn(ComparedSystem system) {
       try {
@@ -91,15 +104,29 @@ final class OperationGenerator {
     }
   }
 
-  private final Random random;
+  final Random random;
   private List<TreeEntry> tree;
 
   OperationGenerator(long seed) {
     random = new Random(seed);
   }
 
-  Operation generateOperation(List<TreeEntry> currentTree) {
+  /**
+   * With snapshots or erasure coding, HDFS's cached usage drifts. That of the root is never
+   * recomputed, so it would affect all later seeds.
+   */
+  static boolean usesRootQuota(Operation operation) {
+    return operation.name().matches("setQuota|getQuotaUsage")
+        && ((String) operation.arguments().getFirst()).matches("(/.reserved/raw)?/");
+  }
+
+  /** Sets the entries among which paths are chosen. */
+  void setTree(List<TreeEntry> currentTree) {
     tree = currentTree;
+  }
+
+  Operation generateOperation(List<TreeEntry> currentTree) {
+    setTree(currentTree);
     return switch (random.nextInt(40)) {
       case 0, 1, 2, 3 ->
           createCall("mkdirs", generateNewPath(), generateCreateModes(), random.nextBoolean());
@@ -144,7 +171,7 @@ final class OperationGenerator {
     };
   }
 
-  private Operation generateFileOperation(String path) {
+  Operation generateFileOperation(String path) {
     return switch (random.nextInt(10)) {
       case 0 -> createCall("getBlockLocations", path, generateOffset(), generateOffset());
       case 1 -> createCall("getLocatedFileInfo", path, false);
@@ -175,16 +202,19 @@ final class OperationGenerator {
                       path,
                       client.getNamenode().recoverLease(path, client.getClientName())));
       case 8 -> createOperation("close", List.of(), (system, _) -> closeOldestStream(system));
-      default ->
-          createOperation(
-              "read",
-              List.of(path),
-              (_, client) -> {
-                try (var input = client.open(path)) {
-                  return input.readAllBytes();
-                }
-              });
+      default -> createRead(path);
     };
+  }
+
+  Operation createRead(String path) {
+    return createOperation(
+        "read",
+        List.of(path),
+        (_, client) -> {
+          try (var input = client.open(path)) {
+            return input.readAllBytes();
+          }
+        });
   }
 
   private static boolean waitForRecovery(DFSClient client, String path, boolean result) {
@@ -210,8 +240,7 @@ final class OperationGenerator {
         sources,
         _ -> choosePath(entry -> entry.length() > 0 && entry.path().matches(siblingPattern)));
     // Only a superuser, because qjfs also applies the sticky bit to the sources.
-    Operation call = createCall("concat", target, sources);
-    return new Operation("admin", call.name(), call.arguments(), call.action());
+    return createCall("concat", target, sources).withUser("admin");
   }
 
   private Operation generateCreate() {
@@ -249,7 +278,7 @@ final class OperationGenerator {
   /**
    * Opens a stream and writes to it. It then closes the stream, or flushes it and leaves it open.
    */
-  private Operation generateWrite(String name, List<?> arguments, Action opener) {
+  Operation generateWrite(String name, List<?> arguments, Action opener) {
     byte[] data = new byte[(int) Math.max(0, generateOffset())];
     random.nextBytes(data);
     boolean staysOpen = random.nextInt(5) == 0;
@@ -260,9 +289,13 @@ final class OperationGenerator {
         Stream.concat(arguments.stream(), Stream.of(data.length, staysOpen, syncFlags)).toList(),
         (system, client) -> {
           var output = (HdfsDataOutputStream) opener.runAction(system, client);
-          output.write(data);
+          boolean isStriped = output.getWrappedStream() instanceof DFSStripedOutputStream;
+          if (!isStriped || isStorable(client, (String) arguments.getFirst())) {
+            output.write(data);
+          }
           // At a block boundary, the client would end the block concurrently with later operations.
-          if (staysOpen && data.length % BLOCK_SIZE != 0) {
+          // A striped stream cannot sync.
+          if (staysOpen && !isStriped && data.length % BLOCK_SIZE != 0) {
             output.hsync(syncFlags);
             system.openStreams.add(output);
           } else {
@@ -270,6 +303,12 @@ final class OperationGenerator {
           }
           return output.getPos();
         });
+  }
+
+  /** With fewer DataNodes than a group has blocks, a write's outcome depends on timing. */
+  static boolean isStorable(DFSClient client, String path) throws IOException {
+    var policy = client.getFileInfo(path).getErasureCodingPolicy();
+    return policy == null || policy.getName().equals(STORABLE_POLICY);
   }
 
   private Operation generateXattrCall() {
@@ -337,7 +376,7 @@ final class OperationGenerator {
         .toList();
   }
 
-  private Operation createCall(String name, Object... arguments) {
+  Operation createCall(String name, Object... arguments) {
     return createUserCall(chooseValue(USERS), name, arguments);
   }
 
@@ -355,22 +394,22 @@ final class OperationGenerator {
         (_, client) -> method.invoke(client.getNamenode(), arguments));
   }
 
-  private Operation createOperation(String name, List<?> arguments, Action action) {
+  Operation createOperation(String name, List<?> arguments, Action action) {
     return new Operation(chooseValue(USERS), name, arguments, action);
   }
 
-  private String generatePath() {
+  String generatePath() {
     // Reading .snapshot is a snapshot query in HDFS, so only creations use that name.
     return random.nextInt(6) == 0
         ? generateNewPath().replace("/.snapshot", "")
         : (random.nextInt(20) == 0 ? "/.reserved/raw" : "") + choosePath(_ -> true);
   }
 
-  private String generateFilePath() {
+  String generateFilePath() {
     return random.nextInt(6) == 0 ? generatePath() : choosePath(entry -> !entry.isDirectory());
   }
 
-  private String generateNewPath() {
+  String generateNewPath() {
     String path = choosePath(random.nextInt(5) == 0 ? _ -> true : TreeEntry::isDirectory);
     for (int count = chooseValue(List.of(0, 1, 1, 1, 1, 2, 3)); count > 0; count--) {
       path = (path.equals("/") ? "" : path) + "/" + generateName();
@@ -378,7 +417,7 @@ final class OperationGenerator {
     return path;
   }
 
-  private String choosePath(Predicate<TreeEntry> filter) {
+  String choosePath(Predicate<TreeEntry> filter) {
     List<TreeEntry> candidates = tree.stream().filter(filter).toList();
     return chooseValue(candidates.isEmpty() ? tree : candidates).path();
   }
@@ -416,7 +455,7 @@ final class OperationGenerator {
         : BLOCK_SIZE * random.nextLong(-1, 3);
   }
 
-  private <T> T chooseValue(List<T> values) {
+  <T> T chooseValue(List<T> values) {
     return values.get(random.nextInt(values.size()));
   }
 }

@@ -6,10 +6,13 @@ import org.apache.hadoop.fs.ContentSummary;
 import org.apache.hadoop.fs.QuotaUsage;
 import org.apache.hadoop.fs.permission.AclStatus;
 import org.apache.hadoop.hdfs.protocol.DirectoryListing;
+import org.apache.hadoop.hdfs.protocol.ECTopologyVerifierResult;
 import org.apache.hadoop.hdfs.protocol.HdfsFileStatus;
 import org.apache.hadoop.hdfs.protocol.HdfsLocatedFileStatus;
 import org.apache.hadoop.hdfs.protocol.LocatedBlock;
 import org.apache.hadoop.hdfs.protocol.LocatedBlocks;
+import org.apache.hadoop.hdfs.protocol.SnapshotStatus;
+import org.apache.hadoop.hdfs.protocol.SnapshottableDirectoryStatus;
 import org.apache.hadoop.ipc.RemoteException;
 
 /** Formats results without what must differ between clusters: IDs, addresses and clock readings. */
@@ -24,8 +27,10 @@ final class ResultFormatter {
       case null -> "null";
       case RemoteException e -> e.getClassName();
       case Exception e -> e.getClass().getName();
+      case ECTopologyVerifierResult topology -> formatValues(topology.isSupported());
       case byte[] bytes -> bytes.length + " bytes with hash " + Arrays.hashCode(bytes);
       case List<?> list -> list.stream().map(ResultFormatter::formatResult).toList().toString();
+      case Object[] array -> formatValues(array);
       case HdfsFileStatus status ->
           formatValues(
               status.getLocalName(),
@@ -39,6 +44,8 @@ final class ResultFormatter {
               status.getBlockSize(),
               status.getChildrenNum(),
               status.getStoragePolicy(),
+              status.isErasureCoded(),
+              status.getErasureCodingPolicy(),
               Math.min(status.getModificationTime(), MAX_EXPLICIT_TIME),
               Math.min(status.getAccessTime(), MAX_EXPLICIT_TIME),
               status instanceof HdfsLocatedFileStatus located ? located.getLocatedBlocks() : null);
@@ -55,11 +62,17 @@ final class ResultFormatter {
           formatValues(
               block.getStartOffset(),
               block.getBlockSize(),
-              block.getLocations().length,
+              block.isStriped(),
+              // With several DataNodes, the exact count depends on the timing of their reports.
+              block.getLocations().length > 0,
               block.isCorrupt());
       case ContentSummary summary ->
           formatValues(
               summary.toString(true).replaceAll(" +", " "),
+              summary.getSnapshotLength(),
+              summary.getSnapshotFileCount(),
+              summary.getSnapshotDirectoryCount(),
+              summary.getSnapshotSpaceConsumed(),
               summary.getSpaceConsumed(),
               summary.getErasureCodingPolicy());
       case QuotaUsage usage ->
@@ -68,6 +81,14 @@ final class ResultFormatter {
               usage.getQuota(),
               usage.getSpaceConsumed(),
               usage.getSpaceQuota());
+      case SnapshottableDirectoryStatus status ->
+          formatValues(
+              status.getFullPath(),
+              status.getSnapshotNumber(),
+              status.getSnapshotQuota(),
+              status.getDirStatus());
+      case SnapshotStatus status ->
+          formatValues(status.getFullPath(), status.isDeleted(), status.getDirStatus());
       case AclStatus acl -> formatValues(acl.toString(), acl.getPermission());
       default -> result.toString();
     };

@@ -3,8 +3,10 @@ package io.qjfs.systemtests.shell;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.qjfs.harness.Commands;
 import io.qjfs.harness.LocalCluster;
 import io.qjfs.harness.Polling;
+import io.qjfs.systemtests.HadoopTools;
 import io.qjfs.systemtests.TestClusters;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -22,7 +24,6 @@ import org.apache.hadoop.hdfs.tools.GetGroups;
 import org.apache.hadoop.hdfs.tools.snapshot.LsSnapshot;
 import org.apache.hadoop.hdfs.tools.snapshot.SnapshotDiff;
 import org.apache.hadoop.util.Tool;
-import org.apache.hadoop.util.ToolRunner;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -293,22 +294,9 @@ class HadoopCommandsTest {
   /** Returns the standard output of a successful command, or the error output of a failed one. */
   private static String runTool(Tool tool, String arguments, int expectedExitCode)
       throws Exception {
-    PrintStream originalOutput = System.out;
-    PrintStream originalErrorOutput = System.err;
-    var output = new ByteArrayOutputStream();
-    var errorOutput = new ByteArrayOutputStream();
-    System.setOut(new PrintStream(output, true, UTF_8));
-    System.setErr(new PrintStream(errorOutput, true, UTF_8));
-    try {
-      int exitCode = ToolRunner.run(new Configuration(configuration), tool, arguments.split(" "));
-      assertThat(exitCode)
-          .as("%s: %s%s", arguments, output, errorOutput)
-          .isEqualTo(expectedExitCode);
-      return (exitCode == 0 ? output : errorOutput).toString(UTF_8);
-    } finally {
-      System.setOut(originalOutput);
-      System.setErr(originalErrorOutput);
-    }
+    Commands.Result result = HadoopTools.runTool(configuration, tool, arguments);
+    assertThat(result.exitCode()).as("%s: %s", arguments, result).isEqualTo(expectedExitCode);
+    return expectedExitCode == 0 ? result.output() : result.errorOutput();
   }
 
   /** Like separate processes, commands must not share a connection to a server that has died. */
