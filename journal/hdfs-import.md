@@ -26,6 +26,19 @@ string table, the codecs and the edit log; the importer is a tool, and no server
   that nobody has reported as an absent holder. The price: a block whose pipeline had fewer nodes than the replication needs `force-recovery`.
 - **Refusing appends until finalization** would make going back lossless, but open files need a recovery anyway. Not built.
 
+## Snapshots stay refused
+
+No conversion was built. These are its costs, from reading both formats:
+
+| Option | What it needs |
+|---|---|
+| Write the [snapshot records](../docs/internals/snapshots.md#records) directly | A second implementation of the preservation rules: twelve record types, with usage counts along every path and references for every block. An error frees a block that a snapshot needs. |
+| Load the oldest state, and replay each snapshot's changes as edits | The whole store in the importer's memory, and random access to the image's inodes, which it only streams. HDFS stores differences backwards and renames as chains of reference inodes, so each move must be rebuilt and ordered; a copy instead of a move would give one block two histories. A snapshot's label must also fit between the imported inode IDs, which have no gaps. |
+| Import only the permission to have snapshots | Usage records for all ancestors, to save the operator one command per directory |
+
+The second is the way to go. It needs its own oracle, because HDFS [misreads some of its own snapshots](differential-features.md).
+Until then a site loses its snapshots in the move, but never silently: the dry run names each directory.
+
 ## What went wrong
 
 - Replicas with IDs below 2^34 that the index does not know were ignored as foreign, so those of deleted imported files would never
