@@ -138,6 +138,7 @@ paths and figures of their time. The [docs](../README.md#documentation) describe
 - [Independent checks of the fixes since 0.2.0](independent-checks.md)
 - [Independent check of 0.4.0](check-of-0.4.0.md)
 - [Comparing snapshots and erasure coding with HDFS](differential-features.md)
+- [An operator's trial of 0.4.0, and attempts to get a wrong answer from a restart](operator-trial-0.4.0.md)
 
 ## Benchmarks and runs
 
