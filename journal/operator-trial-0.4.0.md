@@ -35,3 +35,19 @@ In each case both namespace servers were killed at random moments, and the prepa
 | The two data directories exchanged | Nothing: "belongs to another server" |
 | An empty directory | A journal server's checkpoint |
 | A reboot, while a DataNode lost half of its replicas | The image. No read failed. |
+
+## One wrong answer
+
+On a second cluster, both servers were killed, and one byte of a name was changed in the first one's retained memory. Started alone, it
+became active and **listed the wrong name**. Half a second later the recomputed digest differed, and it rebuilt itself from a checkpoint. The window
+grows with the namespace. Verifying before a takeover would close it, at the price of that time in an outage; this is open. A restore beside
+retained memory or an old image was not tried.
+
+## Erasure coding
+
+`fault-test --snapshots --ec-policy XOR-2-1-1024k` ran for three minutes on four DataNodes, through three kills of the active, 33 killed writers, and
+the loss of two DataNodes with their disks, one after the other. All 4,205 completed reads had the right bytes, and `fsck` was healthy at the end.
+
+**The run failed:** 5 s after the first DataNode's death, one reader stopped with a `NullPointerException` in Hadoop's `DFSStripedInputStream`. The client closes its
+stream when a stripe has too few blocks, and then retries on it. Whether that read overlapped a delete, which the check permits to fail, or a group
+really lacked a second block, is open. Two snapshots were deleted in the 0.4 s before it.

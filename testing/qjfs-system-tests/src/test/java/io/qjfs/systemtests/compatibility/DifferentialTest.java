@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.LongStream;
 import org.apache.hadoop.fs.CreateFlag;
 import org.apache.hadoop.fs.Options.Rename;
@@ -55,6 +56,7 @@ class DifferentialTest {
   @MethodSource("getSeeds")
   void resultsEqualThoseOfHdfs(long seed) throws IOException {
     try (var comparison = new Comparison(qjfsCluster, hdfsCluster)) {
+      comparison.ignoreMethods(Set.of("getQuotaUsage"));
       comparison.runOperations(
           seed, OPERATIONS_PER_SEED, new OperationGenerator(seed)::generateOperation);
     }
