@@ -159,6 +159,9 @@ class IndexCopyModelTest {
     BlockTable.setWord(source.index.getTable().getRowAddress(BlockIds.getSlot(lost.id())), 0);
     Restart restart = restartAtPoint(0, false);
     source.becomeActive(1);
+    // The active sends deletions once it no longer waits for other nodes.
+    source.advanceSeconds(10);
+    assertThat(source.manager.hasInitialReports()).isTrue();
     reportReplica(nodes.getFirst(), lost, true);
 
     assertThat(source.manager.getTotals().pendingDeletionCount()).isPositive();
