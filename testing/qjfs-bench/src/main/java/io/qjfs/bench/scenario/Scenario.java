@@ -48,6 +48,7 @@ public enum Scenario {
   EDIT_REPLAY(StandbyScenarios::runEditReplay, 90, 0, Requirement.LOCAL),
   REPORT_STORM(MaintenanceScenarios::runReportStorm, 0, 0, Requirement.ADMIN),
   HEAVY_OPERATIONS(MaintenanceScenarios::runHeavyOperations, 10, 0, Requirement.LOCAL_QJFS),
+  ADD_SNAPSHOTS(SnapshotScenario::addSnapshots, 30, 0, Requirement.LOCAL_QJFS),
   SNAPSHOTS(SnapshotScenario::runSnapshots, 30, 0, Requirement.LOCAL_QJFS),
   ADMINISTRATION(AdministrationScenario::runCommands, 0, 0, Requirement.LOCAL_QJFS),
   MAINTENANCE(RackScenarios::runMaintenance, 600, 1, Requirement.LOCAL_QJFS),

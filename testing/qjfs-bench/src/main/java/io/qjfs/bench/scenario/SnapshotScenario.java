@@ -1,5 +1,6 @@
 package io.qjfs.bench.scenario;
 
+import io.qjfs.bench.workload.Mix;
 import io.qjfs.bench.workload.LoadSample;
 import io.qjfs.bench.workload.SiteLoad;
 import io.qjfs.storagesim.site.SiteInode;
@@ -26,6 +27,21 @@ final class SnapshotScenario {
     allCalls = run.measureLoad(0);
   }
 
+  /** Leaves the snapshots for the following scenarios, with as many changes as possible between. */
+  static LoadSample addSnapshots(ScenarioRun run) throws IOException {
+    return ThroughputScenarios.runWithPipelining(run, SnapshotScenario::addSnapshotsAmidChanges);
+  }
+
+  private static LoadSample addSnapshotsAmidChanges(ScenarioRun run) throws IOException {
+    run.getLoad().startClosedLoop(Mix.CHANGES, StandbyScenarios.CHANGE_DEPTH);
+    try (DistributedFileSystem fileSystem = run.getLoad().openSuperuserFileSystem()) {
+      var scenario = new SnapshotScenario(run, fileSystem);
+      scenario.createSnapshots(run.getSeconds() / SNAPSHOT_COUNT);
+run.getResult().putValue("keptFiles", fileSystem.getContentSummary(ROOT).getSnapshotFileCount());
+      return scenario.allCalls.appendSample(run.finishLoad());
+    }
+  }
+
   static LoadSample runSnapshots(ScenarioRun run) throws IOException {
     SiteLoad load = run.getLoad();
     SiteModel model = load.getNamespace().getModel();
@@ -43,18 +59,22 @@ final class SnapshotScenario {
     }
   }
 
-  private void measurePhases(SiteInode subtree) throws IOException {
-    recordSample("healthy", run.measureLoad(10));
+  private void createSnapshots(double intervalSeconds) throws IOException {
     fileSystem.allowSnapshot(ROOT);
     double slowestSeconds = 0;
     for (int index = 0; index < SNAPSHOT_COUNT; index++) {
       long startNanos = System.nanoTime();
       fileSystem.createSnapshot(ROOT, "s" + index);
       slowestSeconds = Math.max(slowestSeconds, ScenarioRun.getSecondsSince(startNanos));
-      ScenarioRun.sleepSeconds(0.5);
+      ScenarioRun.sleepSeconds(intervalSeconds);
     }
     run.getResult().putFigure("slowestCreationMs", 1e3 * slowestSeconds);
     recordSample("creations", run.getLoad().takeSample());
+  }
+
+  private void measurePhases(SiteInode subtree) throws IOException {
+    recordSample("healthy", run.measureLoad(10));
+createSnapshots(0.5);
     recordSample("withSnapshots", run.measureLoad(10));
 
     fileSystem.delete(new Path(subtree.getPath()), true);

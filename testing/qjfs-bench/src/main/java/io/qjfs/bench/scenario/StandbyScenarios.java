@@ -19,7 +19,7 @@ final class StandbyScenarios {
   /** HDFS sizes these hash tables by its heap limit, so they do not count against it. */
   private static final String PREALLOCATED_TABLE = "LightWeightGSet$LinkedElement";
 
-  private static final int CHANGE_DEPTH = 4;
+  static final int CHANGE_DEPTH = 4;
 
   private StandbyScenarios() {}
 
