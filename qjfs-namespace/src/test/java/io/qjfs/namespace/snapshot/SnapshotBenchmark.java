@@ -22,6 +22,8 @@ import io.qjfs.store.inode.Inode;
 import io.qjfs.store.inode.InodeAttributes;
 import io.qjfs.store.inode.NamespaceView;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -32,8 +34,8 @@ import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.GetSna
 import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.GetSnapshotDiffReportListingResponseProto;
 
 /**
- * Measures snapshots on one thread: the time and memory of each change, and the longest step of a
- * diff and of the freeing. Arguments: the number of files. See docs/testing/benchmarks.md.
+ * Measures snapshots on one thread: the CPU time and memory of each change, and the longest step of
+ * a diff and of the freeing. Arguments: the number of files. See docs/testing/benchmarks.md.
  */
 public final class SnapshotBenchmark {
   private static final int FILES_PER_DIRECTORY = 100;
@@ -46,6 +48,8 @@ public final class SnapshotBenchmark {
       new InodeAttributes("user1234", "analytics", 0755, 0, 0);
   private static final InodeAttributes FILE =
       new InodeAttributes("user1234", "analytics", 0644, 3, BLOCK_SIZE);
+
+  private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
   private final NamespaceStore store =
       NamespaceStore.createEmpty(16L << 30, BlockListener.NONE, DIRECTORY);
@@ -173,19 +177,19 @@ public final class SnapshotBenchmark {
   private void measureSteps(String name, long unitCount, BooleanSupplier step) {
     commitVersion();
     long startBytes = store.getUsedBytes();
-    long startNanos = System.nanoTime();
+    long startNanos = THREADS.getCurrentThreadCpuTime();
     long maxNanos = 0;
     for (boolean continues = true; continues; ) {
-      long stepNanos = System.nanoTime();
+      long stepNanos = THREADS.getCurrentThreadCpuTime();
       continues = step.getAsBoolean();
-      maxNanos = Math.max(maxNanos, System.nanoTime() - stepNanos);
+      maxNanos = Math.max(maxNanos, THREADS.getCurrentThreadCpuTime() - stepNanos);
     }
     commitVersion();
     System.out.printf(
         Locale.ROOT,
         "%-32s %9.3f s, longest step %5.1f ms, %6.1f bytes per file%n",
         name,
-        (System.nanoTime() - startNanos) / 1e9,
+        (THREADS.getCurrentThreadCpuTime() - startNanos) / 1e9,
         maxNanos / 1e6,
         (double) (store.getUsedBytes() - startBytes) / unitCount);
   }

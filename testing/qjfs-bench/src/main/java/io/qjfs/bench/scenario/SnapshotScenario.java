@@ -1,7 +1,7 @@
 package io.qjfs.bench.scenario;
 
-import io.qjfs.bench.workload.Mix;
 import io.qjfs.bench.workload.LoadSample;
+import io.qjfs.bench.workload.Mix;
 import io.qjfs.bench.workload.SiteLoad;
 import io.qjfs.storagesim.site.SiteInode;
 import io.qjfs.storagesim.site.SiteModel;
@@ -37,7 +37,8 @@ final class SnapshotScenario {
     try (DistributedFileSystem fileSystem = run.getLoad().openSuperuserFileSystem()) {
       var scenario = new SnapshotScenario(run, fileSystem);
       scenario.createSnapshots(run.getSeconds() / SNAPSHOT_COUNT);
-run.getResult().putValue("keptFiles", fileSystem.getContentSummary(ROOT).getSnapshotFileCount());
+      run.getResult()
+          .putValue("keptFiles", fileSystem.getContentSummary(ROOT).getSnapshotFileCount());
       return scenario.allCalls.appendSample(run.finishLoad());
     }
   }
@@ -74,7 +75,7 @@ run.getResult().putValue("keptFiles", fileSystem.getContentSummary(ROOT).getSnap
 
   private void measurePhases(SiteInode subtree) throws IOException {
     recordSample("healthy", run.measureLoad(10));
-createSnapshots(0.5);
+    createSnapshots(0.5);
     recordSample("withSnapshots", run.measureLoad(10));
 
     fileSystem.delete(new Path(subtree.getPath()), true);

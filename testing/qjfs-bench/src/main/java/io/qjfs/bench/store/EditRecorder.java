@@ -6,6 +6,7 @@ import static io.qjfs.store.inode.NamespaceView.INITIAL_GENERATION_STAMP;
 import static io.qjfs.store.inode.NamespaceView.ROOT_DIRECTORY;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import io.qjfs.common.FeatureLevel;
 import io.qjfs.storagesim.site.SiteModel;
 import io.qjfs.store.NamespaceStore;
 import io.qjfs.store.edit.EditBuilder;
@@ -51,11 +52,17 @@ final class EditRecorder {
     hotDirectories = random.ints(HOT_DIRECTORY_COUNT, 1, directoryCount + 1).toArray();
   }
 
-  /** Returns {@code editCount} edits, each preceded by its length as an int. */
-  ByteBuffer recordEdits(int editCount) {
+  /**
+   * Returns {@code editCount} edits, each preceded by its length as an int. Snapshots of the root
+   * divide them evenly.
+   */
+  ByteBuffer recordEdits(int editCount, int snapshotCount) {
     ByteBuffer log = ByteBuffer.allocate(editCount * MAX_MEAN_EDIT_BYTES);
     for (int txid = 1; txid <= editCount; txid++) {
       edit.reset(view);
+      if (snapshotCount > 0) {
+        buildSnapshotEdit(txid, Math.ceilDiv(editCount, snapshotCount));
+      }
       while (edit.getSizeBytes() == 0) {
         buildEdit();
       }
@@ -68,6 +75,16 @@ final class EditRecorder {
       }
     }
     return log.flip();
+  }
+
+  private void buildSnapshotEdit(int txid, int editsPerSnapshot) {
+    if (txid == 1) {
+      edit.setFeatureLevel(FeatureLevel.LATEST);
+    } else if (txid % editsPerSnapshot == 2) {
+      view.readDirectory(ROOT_DIRECTORY, inode);
+      edit.setSnapshottable(inode, true);
+      edit.createSnapshot(inode, ("s" + txid).getBytes(US_ASCII), timeMillis);
+    }
   }
 
   /** Of 260 edits, 25 are renames, 20 are deletes and the others write files. */

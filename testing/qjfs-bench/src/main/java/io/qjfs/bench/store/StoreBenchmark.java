@@ -25,8 +25,8 @@ import java.util.SplittableRandom;
 
 /**
  * Measures memory per inode, checkpoint speed, and CPU time per lookup and per edit on a generated
- * namespace. The arguments are the scale and the share of edits in hot directories. Every lookup
- * result and digest is checked.
+ * namespace. The arguments are the scale, the share of edits in hot directories, and optionally a
+ * number of snapshots. Every lookup result and digest is checked.
  */
 public final class StoreBenchmark {
   private static final int THREAD_COUNT = Runtime.getRuntime().availableProcessors();
@@ -47,7 +47,7 @@ public final class StoreBenchmark {
   private final ByteBuffer edits;
   private final long expectedDigest;
 
-  private StoreBenchmark(double scale, double hotShare) throws IOException {
+  private StoreBenchmark(double scale, double hotShare, int snapshotCount) throws IOException {
     SiteModel model = new SiteModel(new SiteParameters(scale, 1, SiteAge.FRESH));
     NamespaceGenerator.writeChunks(
         model,
@@ -59,7 +59,7 @@ public final class StoreBenchmark {
       double checkpointBytes = chunks.stream().mapToDouble(chunk -> chunk.bytes.limit()).sum();
       System.out.printf("checkpointBytesPerInode=%.2f%n", checkpointBytes / inodeCount);
       printMemory("loaded", store);
-      edits = new EditRecorder(store, hotShare).recordEdits(EDIT_COUNT);
+      edits = new EditRecorder(store, hotShare).recordEdits(EDIT_COUNT, snapshotCount);
       expectedDigest = store.sealVersion(EDIT_COUNT);
       printMemory("edited", store);
     }
@@ -72,7 +72,10 @@ public final class StoreBenchmark {
 
   public static void main(String[] arguments) throws IOException {
     StoreBenchmark benchmark =
-        new StoreBenchmark(Double.parseDouble(arguments[0]), Double.parseDouble(arguments[1]));
+        new StoreBenchmark(
+            Double.parseDouble(arguments[0]),
+            Double.parseDouble(arguments[1]),
+            arguments.length > 2 ? Integer.parseInt(arguments[2]) : 0);
     for (int round = 0; round < ROUND_COUNT; round++) {
       benchmark.runRound();
     }
