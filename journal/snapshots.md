@@ -48,3 +48,26 @@ Only the last one was built. The others were rejected on paper.
 - A DataNode's result of a copy names the source block. The first version mapped that ID for the attempt, but not for the holder, so no copy finished.
 - The index receives a recovery before the version is published, so the first evaluation could miss the copy's source and order a truncation
   in place. `CopySources.knowsBlock` makes it wait.
+
+## Measurements
+
+[Performance](../docs/performance.md#snapshots) has the tables. All ran beside other work, at a load average of 45 to 110 on 32 cores.
+
+**A site without snapshots.** `StoreBenchmark 0.01 0.7` ran on the commits before and after the feature at the same time, on neighboring cores.
+
+| | Before | After |
+|---|---|---|
+| Nanoseconds per edit | 1,833; 1,864; 2,935 | 1,892; 1,903; 2,975 |
+| Nanoseconds per path lookup, whose code is unchanged | 4,101; 4,555; 6,154 | 4,458; 4,462; 7,038 |
+| Bytes per inode | 38.09 | 38.09 |
+
+That is 1.4 to 3.2% of applying an edit, or about 1% of the sequencer's 4.4 µs. The second row shows that this machine cannot resolve such a difference.
+
+**What stands in the way of a faster edit beside snapshots.** With 30 snapshots and 30% of the edits in random directories, an edit takes 11.8 µs.
+The profile has no single cause: 29% creates directory versions, 18% adds usage to the ancestors, and the rest saves entries and histories. Nearly all of it is
+searches and updates of the record tree. The versions are paid once per directory and snapshot, so daily snapshots are near the 4 to 6 µs of one snapshot.
+The next steps would be to add usage once per version instead of per edit, and to fold a new file's edits in a replay without staging it.
+
+**A first diff** took 250 to 350 ms in the benchmark. An empty diff before it showed that this is the loading of the protocol's classes.
+
+Ten mutations (`testing/mutations/snapshot-*`) are caught by the model test, the recovery scenarios or the first 60 seeds of the simulation.

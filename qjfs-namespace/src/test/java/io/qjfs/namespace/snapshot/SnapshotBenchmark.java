@@ -85,6 +85,8 @@ public final class SnapshotBenchmark {
     createSnapshot("first");
     measureFiles("setPermission in a snapshot", index -> setPermission(index, 0600));
     createSnapshot("second");
+    // The first call loads the protocol's classes.
+    measureDiff("first", "first");
     measureDiff("first", "second");
     setPermission(0, 0644);
     createSnapshot("third");
