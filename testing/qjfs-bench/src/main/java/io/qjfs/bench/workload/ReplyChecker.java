@@ -337,6 +337,16 @@ final class ReplyChecker {
         case (2 << 3) | VARINT -> fileCount = reply.readVarint();
         case (3 << 3) | VARINT -> directoryCount = reply.readVarint();
         case (5 << 3) | VARINT -> spaceConsumed = reply.readVarint();
+        // What snapshots keep is excluded, as by "hdfs dfs -count -x". These fields follow the
+        // totals.
+        case (ContentSummaryProto.SNAPSHOTLENGTH_FIELD_NUMBER << 3) | VARINT ->
+            length -= reply.readVarint();
+        case (ContentSummaryProto.SNAPSHOTFILECOUNT_FIELD_NUMBER << 3) | VARINT ->
+            fileCount -= reply.readVarint();
+        case (ContentSummaryProto.SNAPSHOTDIRECTORYCOUNT_FIELD_NUMBER << 3) | VARINT ->
+            directoryCount -= reply.readVarint();
+        case (ContentSummaryProto.SNAPSHOTSPACECONSUMED_FIELD_NUMBER << 3) | VARINT ->
+            spaceConsumed -= reply.readVarint();
         case (ContentSummaryProto.QUOTA_FIELD_NUMBER << 3) | VARINT ->
             nameQuota = reply.readVarint();
         case (ContentSummaryProto.SPACEQUOTA_FIELD_NUMBER << 3) | VARINT ->
