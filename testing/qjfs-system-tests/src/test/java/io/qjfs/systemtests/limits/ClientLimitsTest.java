@@ -38,6 +38,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.ClientNamenodeProtocol;
+import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.GetSnapshotListingResponseProto;
 import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.UpdateBlockForPipelineResponseProto;
 import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.LocatedBlockProto;
 import org.apache.hadoop.thirdparty.protobuf.Descriptors.MethodDescriptor;
@@ -111,16 +112,10 @@ class ClientLimitsTest {
     Collections.shuffle(scenarios, random);
     for (GrowthScenario scenario : scenarios) {
       fillMemory("grower", scenario);
-      connectClient("grower").callMethod("delete", "src: '/grower' recursive: true");
-      Polling.waitUntil(
-          "free memory",
-          Duration.ofMinutes(1),
-          () -> {
-            // Memory that a reader could still see is freed by the next change.
-            assertOtherUserContinues();
-            return readMetric("memory_used_bytes") < usedBytes + (4 << 20);
-          });
+      deleteAndWaitForMemory("grower", usedBytes);
     }
+    fillAndDeleteSnapshots();
+    deleteAndWaitForMemory("archiver", usedBytes);
     makeChangesAtTheLimit();
     assertThat(coveredChanges)
         .as("Each change needs a GrowthScenario or a call in makeChangesAtTheLimit")
@@ -133,6 +128,38 @@ class ClientLimitsTest {
     restartServers();
     connectClient(System.getProperty("user.name")).callMethod("saveNamespace", "");
     restartServers();
+  }
+
+  private void deleteAndWaitForMemory(String user, double usedBytes) throws IOException {
+    connectClient(user).callMethod("delete", "src: '/%s' recursive: true", user);
+    Polling.waitUntil(
+        "free memory",
+        Duration.ofMinutes(1),
+        () -> {
+          // Memory that a reader could still see is freed by the next change.
+          assertOtherUserContinues();
+          return readMetric("memory_used_bytes") < usedBytes + (4 << 20);
+        });
+  }
+
+  private void fillAndDeleteSnapshots() throws Exception {
+    RawClient client = connectClient("archiver");
+    RawClient superuser = connectClient(System.getProperty("user.name"));
+    String root = "snapshotRoot: '/archiver'";
+    client.makeDirectory("/archiver");
+    makeChange(superuser, "allowSnapshot", root);
+    client.callMethod("createSnapshot", root + " snapshotName: 'first'");
+    fillMemory("archiver", GrowthScenario.SNAPSHOTS);
+
+    makeChange(
+        client, "renameSnapshot", root + " snapshotOldName: 'first' snapshotNewName: 'other'");
+    var listing =
+        GetSnapshotListingResponseProto.parseFrom(client.callMethod("getSnapshotListing", root));
+    for (var snapshot : listing.getSnapshotList().getSnapshotListingList()) {
+      String name = snapshot.getDirStatus().getPath().toStringUtf8();
+      makeChange(client, "deleteSnapshot", root + " snapshotName: '%s'", name);
+    }
+    makeChange(superuser, "disallowSnapshot", root);
   }
 
   private RawClient connectClient(String user) {
@@ -244,8 +271,23 @@ class ClientLimitsTest {
     RawClient superuser = connectClient(System.getProperty("user.name"));
     makeChange(superuser, "setQuota", "path: '/owner' namespaceQuota: 1 storagespaceQuota: 1");
     makeChange(superuser, "setBalancerBandwidth", "bandwidth: 1048576");
+    changeErasureCodingPolicies(superuser);
     makeChange(superuser, "setSafeMode", "action: SAFEMODE_ENTER");
     makeChange(superuser, "setSafeMode", "action: SAFEMODE_LEAVE");
+  }
+
+  private void changeErasureCodingPolicies(RawClient superuser) throws IOException {
+    makeChange(
+        superuser,
+        "addErasureCodingPolicies",
+        "ecPolicies { id: 0 name: 'RS-2-2-1k' cellSize: 1024 schema { codecName: 'rs' dataUnits: 2"
+            + " parityUnits: 2 } }");
+    String policy = "ecPolicyName: 'RS-2-2-1k'";
+    makeChange(superuser, "enableErasureCodingPolicy", policy);
+    makeChange(superuser, "setErasureCodingPolicy", "src: '/other' " + policy);
+    makeChange(superuser, "unsetErasureCodingPolicy", "src: '/other'");
+    makeChange(superuser, "disableErasureCodingPolicy", policy);
+    makeChange(superuser, "removeErasureCodingPolicy", policy);
   }
 
   private void updatePipeline(RawClient client, LocatedBlockProto block) throws IOException {

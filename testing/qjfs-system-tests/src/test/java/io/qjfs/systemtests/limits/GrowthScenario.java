@@ -26,6 +26,24 @@ record GrowthScenario(String method, Step step) {
             addXattr(client, path, random);
           });
 
+  /** Directories that only snapshots of their parent retain. */
+  static final GrowthScenario SNAPSHOTS =
+      new GrowthScenario(
+          "createSnapshot",
+          (client, path, random) -> {
+            client.makeDirectory(path);
+            for (int count = 0; count < 8; count++) {
+              addXattr(client, path, random);
+            }
+            int slashIndex = path.lastIndexOf('/');
+            client.callMethod(
+                "createSnapshot",
+                "snapshotRoot: '%s' snapshotName: '%s'",
+                path.substring(0, slashIndex),
+                path.substring(slashIndex + 1));
+            client.callMethod("delete", "src: '%s' recursive: true", path);
+          });
+
   static final List<GrowthScenario> OTHERS =
       List.of(
           new GrowthScenario(
