@@ -7,6 +7,7 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -53,6 +54,11 @@ public final class ReportPacer {
   /** Each queue is confined to its event loop, and may contain replies that were sent early. */
   private final Map<Executor, ArrayDeque<DelayedReply>> queuesByLoop = new ConcurrentHashMap<>();
 
+  /**
+   * In the order of their first report, because the simulation must not depend on identity hashes.
+   */
+  private final List<Runnable> flushTasks = new CopyOnWriteArrayList<>();
+
   // By node index. Whoever removes a reply sends it.
   private final AtomicReferenceArray<@Nullable DelayedReply> replies =
       new AtomicReferenceArray<>(StorageNode.MAX_INDEX + 1);
@@ -88,8 +94,7 @@ public final class ReportPacer {
     }
     long nowNanos = nanoClock.getAsLong();
     lastReportNanos.setRelease(nodeIndex, nowNanos);
-    ArrayDeque<DelayedReply> queue =
-        queuesByLoop.computeIfAbsent(eventLoop, _ -> new ArrayDeque<>());
+    ArrayDeque<DelayedReply> queue = queuesByLoop.computeIfAbsent(eventLoop, this::createQueue);
     sendDueReplies(queue, nowNanos);
     var reply = new DelayedReply(call, nodeIndex, requestBytes, nowNanos, eventLoop);
     if (requestBytes > MAX_REQUEST_BYTES
@@ -154,10 +159,14 @@ public final class ReportPacer {
       adjustDelay();
     }
     if (delayedBytes.get() > 0) {
-      queuesByLoop.forEach(
-          (eventLoop, queue) ->
-              eventLoop.execute(() -> sendDueReplies(queue, nanoClock.getAsLong())));
+      flushTasks.forEach(Runnable::run);
     }
+  }
+
+  private ArrayDeque<DelayedReply> createQueue(Executor eventLoop) {
+    ArrayDeque<DelayedReply> queue = new ArrayDeque<>();
+    flushTasks.add(() -> eventLoop.execute(() -> sendDueReplies(queue, nanoClock.getAsLong())));
+    return queue;
   }
 
   private void adjustDelay() {
