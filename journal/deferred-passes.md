@@ -88,4 +88,5 @@ Reboot, cold start and the copy pacer's last fix were not measured at full size 
 
 A round of `restart-soak` took 58 s on 3 busy cores even with 80,000 inodes, because a server's start dominates. At its load, a kill also rarely interrupts a change. So `KilledStoreTest` and
 `KilledIndexTest` run a child that changes the tables without a pause, and a kill costs 0.7 to 1.3 s. About half of the kills precede the end of the deferred pass; a later child then verifies their effects.
-They passed 540 kills, 300 of them on the published code. They include no journal, checkpoint or image. The soak's rounds that load an image have not been run.
+They passed 890 kills, 650 of them on the final code. They include no journal, checkpoint or image. `restart-soak` added 12 kills of whole servers without a wrong answer,
+after which 2 starts took over the memory and 1 loaded an image.
