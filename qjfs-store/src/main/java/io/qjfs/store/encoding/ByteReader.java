@@ -6,7 +6,7 @@ import java.util.Arrays;
  * Reads what {@link ByteWriter} writes. Malformed input throws {@link StoreFormatException}. Not
  * thread-safe.
  */
-public final class ByteReader {
+public final class ByteReader implements NumberReader {
   private byte[] bytes = Bytes.EMPTY;
   private int position;
   private int limit;
@@ -54,10 +54,16 @@ public final class ByteReader {
     return isEqual;
   }
 
+  @Override
+  public boolean skipZero() {
+    return skipByteIfEqual(0);
+  }
+
   public long readLong() {
     return Bytes.getLong(bytes, skipBytes(Long.BYTES));
   }
 
+  @Override
   public long readVarint() {
     if (position + Long.BYTES <= bytes.length) {
       long word = Bytes.getLong(bytes, position);
@@ -82,10 +88,6 @@ public final class ByteReader {
     throw new StoreFormatException("Varint is longer than 10 bytes: position=" + position);
   }
 
-  public long readSignedVarint() {
-    return Bytes.decodeZigzag(readVarint());
-  }
-
   /** Reads a varint between 0 and {@code maximum}. */
   public int readBoundedInt(String fieldName, int maximum) {
     long value = readVarint();
@@ -96,6 +98,7 @@ public final class ByteReader {
   }
 
   /** Reads the length of a byte string, or a count of elements that take a byte or more each. */
+  @Override
   public int readLength() {
     return readBoundedInt("length", limit - position);
   }

@@ -5,7 +5,7 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 
 /** Growable output buffer for little-endian integers and LEB128 varints. Not thread-safe. */
-public final class ByteWriter {
+public final class ByteWriter implements NumberWriter {
   private byte[] bytes = new byte[128];
   private int size;
 
@@ -45,6 +45,7 @@ public final class ByteWriter {
     size += byteCount;
   }
 
+  @Override
   public void writeVarint(long value) {
     ensureSpace(Long.BYTES);
     long groups = Long.expand(value, ~Bytes.HIGH_BITS);
@@ -56,11 +57,6 @@ public final class ByteWriter {
     int lastByteShift = (63 - Long.numberOfLeadingZeros(groups | 1)) & ~7;
     Bytes.putLong(bytes, size, groups | (Bytes.HIGH_BITS & ~(-1L << lastByteShift)));
     size += (lastByteShift >> 3) + 1;
-  }
-
-  /** Writes a zigzag varint. */
-  public void writeSignedVarint(long value) {
-    writeVarint(Bytes.encodeZigzag(value));
   }
 
   public void writeBytes(byte[] source, int offset, int length) {

@@ -104,7 +104,7 @@ public final class IdRangeBases implements AutoCloseable {
   }
 
   public void readFrom(ByteReader input) {
-    for (long offset = -Long.BYTES; !input.skipByteIfEqual(0); ) {
+    for (long offset = -Long.BYTES; !input.skipZero(); ) {
       offset += input.readVarint();
       usedBytes.accumulateAndGet(offset + Long.BYTES, Math::max);
       region.getSegment().set(ValueLayout.JAVA_LONG, offset, input.readVarint());

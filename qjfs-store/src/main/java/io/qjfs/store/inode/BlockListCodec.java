@@ -2,10 +2,11 @@ package io.qjfs.store.inode;
 
 import static io.qjfs.store.inode.NamespaceView.INITIAL_GENERATION_STAMP;
 
-import io.qjfs.store.encoding.ByteReader;
-import io.qjfs.store.encoding.ByteWriter;
+import io.qjfs.store.encoding.BitReader;
 import io.qjfs.store.encoding.Bytes;
 import io.qjfs.store.encoding.IdRangeBases;
+import io.qjfs.store.encoding.NumberReader;
+import io.qjfs.store.encoding.NumberWriter;
 import org.jspecify.annotations.Nullable;
 
 /** Encodes a {@link BlockList} in leaves and checkpoints. Not thread-safe. */
@@ -35,7 +36,7 @@ final class BlockListCodec {
 
   private final BlockList blocks;
   private final Runnable deferredDecoder = this::decodeDeferredBlocks;
-  private final ByteReader deferredInput = new ByteReader();
+  private final BitReader deferredInput = new BitReader();
 
   // The parameters of the list that is being read.
   private boolean hasStamps;
@@ -77,7 +78,7 @@ final class BlockListCodec {
       Form form,
       long baseBlockId,
       @Nullable IdRangeBases bases,
-      ByteWriter output) {
+      NumberWriter output) {
     boolean usesBases =
         form == Form.STAMPED && bases != null && IdRangeBases.coversBlockId(blocks.getBlockId(0));
     long firstStamp = INITIAL_GENERATION_STAMP;
@@ -86,7 +87,7 @@ final class BlockListCodec {
       firstStamp = bases.predictStamp(blocks.getBlockId(0));
     }
     if (form == Form.STAMPED) {
-      output.writeByte(0);
+      output.writeVarint(0);
     }
     output.writeVarint(form == Form.EXPLICIT ? blocks.getBlockCount() : blocks.getTotalLength());
     long previousId = baseBlockId;
@@ -125,7 +126,7 @@ final class BlockListCodec {
 
   /** Only a leaf has {@code bases}. Its list is the rest of the input, which may be left unread. */
   void readBlocks(
-      ByteReader input,
+      NumberReader input,
       boolean isRegular,
       boolean hasStampCodes,
       long baseBlockId,
@@ -137,10 +138,7 @@ final class BlockListCodec {
     isLeaf = bases != null;
     // With such a block size, an empty list is regular.
     hasStamps =
-        !isRegular
-            && hasStampCodes
-            && blockSize <= MAX_IMPLIED_BLOCK_SIZE
-            && input.skipByteIfEqual(0);
+        !isRegular && hasStampCodes && blockSize <= MAX_IMPLIED_BLOCK_SIZE && input.skipZero();
     if (!isRegular && !hasStamps) {
       decodeExplicitBlocks(input);
       return;
@@ -150,29 +148,19 @@ final class BlockListCodec {
     usesBases = hasStamps && bases != null && IdRangeBases.coversBlockId(firstBlockId);
     firstStamp =
         bases != null && usesBases ? bases.predictStamp(firstBlockId) : INITIAL_GENERATION_STAMP;
-    if (bases != null && input.getRemainingBytes() > MAX_EAGER_BYTES) {
-      deferBlocks(input);
+    if (input instanceof BitReader bits && bits.getRemainingBytes() > MAX_EAGER_BYTES) {
+      deferredInput.copyRemainder(bits);
+      blocks.deferBlocks((int) Math.ceilDiv(fileLength, blockSize), fileLength, deferredDecoder);
     } else {
       decodeImpliedBlocks(input);
     }
-  }
-
-  private void deferBlocks(ByteReader input) {
-    int sizeBytes = input.getRemainingBytes();
-    byte[] copy = deferredInput.getArray();
-    if (copy.length < sizeBytes + Long.BYTES) {
-      copy = new byte[2 * sizeBytes];
-    }
-    System.arraycopy(input.getArray(), input.getPosition(), copy, 0, sizeBytes);
-    deferredInput.wrapArray(copy, 0, sizeBytes);
-    blocks.deferBlocks((int) Math.ceilDiv(fileLength, blockSize), fileLength, deferredDecoder);
   }
 
   private void decodeDeferredBlocks() {
     decodeImpliedBlocks(deferredInput);
   }
 
-  private void decodeImpliedBlocks(ByteReader input) {
+  private void decodeImpliedBlocks(NumberReader input) {
     long blockId = firstBlockId;
     long stamp = firstStamp;
     boolean isFirst = true;
@@ -194,7 +182,7 @@ final class BlockListCodec {
     }
   }
 
-  private void decodeExplicitBlocks(ByteReader input) {
+  private void decodeExplicitBlocks(NumberReader input) {
     long blockId = baseBlockId;
     for (int remaining = input.readLength(); remaining > 0; remaining--) {
       blockId += input.readSignedVarint();

@@ -3,18 +3,23 @@ package io.qjfs.store.inode;
 import static io.qjfs.store.encoding.IdRangeBases.BLOCK_ID_FIELD;
 import static io.qjfs.store.encoding.IdRangeBases.TIME_FIELD;
 
+import io.qjfs.store.encoding.BitReader;
+import io.qjfs.store.encoding.BitWriter;
 import io.qjfs.store.encoding.ByteReader;
 import io.qjfs.store.encoding.ByteWriter;
 import io.qjfs.store.encoding.Bytes;
 import io.qjfs.store.encoding.Dictionary;
 import io.qjfs.store.encoding.IdRangeBases;
+import io.qjfs.store.encoding.NumberReader;
+import io.qjfs.store.encoding.NumberWriter;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Encodes the value of a directory entry, in leaves and in checkpoints. A file's fields are deltas
  * from a base: in a leaf the base is in the header or in {@link IdRangeBases}, and in a checkpoint
- * it is the previous file. Not thread-safe.
+ * it is the previous file. In a leaf, the extension precedes the numbers, which are not aligned to
+ * bytes. Not thread-safe.
  */
 public final class ValueCodec {
   // Flags in the first byte, above the entry type.
@@ -43,6 +48,8 @@ public final class ValueCodec {
 
   private final @Nullable IdRangeBases rangeBases;
   private final boolean hasStampCodes;
+  private final BitWriter bitWriter = new BitWriter();
+  private final BitReader bitReader = new BitReader();
 
   /** Creates a codec for a sequence of values outside a leaf. */
   public ValueCodec() {
@@ -124,18 +131,40 @@ public final class ValueCodec {
         output.writeByteString(file.attributes.encoding);
       }
     }
+    if (rangeBases == null) {
+      writeIdAndTimes(file, time, output);
+      writeExtension(file, extensionIndex, output);
+      BlockListCodec.writeBlocks(file.blocks, form, blockId, null, output);
+    } else {
+      writeExtension(file, extensionIndex, output);
+      writeIdAndTimes(file, time, bitWriter.beginNumbers(output));
+      BlockListCodec.writeBlocks(file.blocks, form, blockId, rangeBases, bitWriter);
+      bitWriter.finishNumbers();
+    }
+  }
+
+  private void writeIdAndTimes(Inode file, long time, NumberWriter output) {
     output.writeSignedVarint(file.id - baseInodeId);
     output.writeSignedVarint(file.modificationTime - time);
-    if (hasAccessTime) {
+    if (file.accessTime != file.modificationTime) {
       output.writeSignedVarint(file.accessTime - file.modificationTime);
     }
-    if (extensionIndex != Dictionary.ABSENT) {
-      output.writeByteString(Bytes.EMPTY);
+  }
+
+  /** A zero precedes the rarer form: the bytes in a leaf, and the index elsewhere. */
+  private void writeExtension(Inode file, int extensionIndex, ByteWriter output) {
+    if (!file.hasExtension()) {
+      return;
+    }
+    boolean isShared = extensionIndex != Dictionary.ABSENT;
+    if (isShared == (rangeBases == null)) {
+      output.writeByte(0);
+    }
+    if (isShared) {
       output.writeVarint(extensionIndex);
-    } else if (file.hasExtension()) {
+    } else {
       output.writeByteString(file.extension);
     }
-    BlockListCodec.writeBlocks(file.blocks, form, blockId, rangeBases, output);
   }
 
   /** Returns the range's base if it shortens the delta of {@code value}, else {@code base}. */
@@ -201,27 +230,38 @@ public final class ValueCodec {
     } else {
       file.attributes = dictionaries.attributes().apply(file.attributesIndex);
     }
-    file.id = baseInodeId + input.readSignedVarint();
-    file.modificationTime =
-        getBase(file.id, TIME_FIELD, flags & HAS_RANGE_TIME, baseTime) + input.readSignedVarint();
-    file.accessTime =
-        file.modificationTime + ((flags & HAS_ACCESS_TIME) == 0 ? 0 : input.readSignedVarint());
-    if ((flags & HAS_EXTENSION) == 0) {
-      file.extension = Bytes.EMPTY;
-    } else if (input.skipByteIfEqual(0)) {
-      file.extension =
-          dictionaries
-              .extensions()
-              .apply(input.readBoundedInt("extensionIndex", Integer.MAX_VALUE));
+    NumberReader numbers = input;
+    if (rangeBases == null) {
+      readIdAndTimes(flags, input, file);
+      file.extension = readExtension(flags, input, dictionaries);
     } else {
-      file.extension = input.readByteString();
+      file.extension = readExtension(flags, input, dictionaries);
+      numbers = bitReader.wrapRemainder(input);
+      readIdAndTimes(flags, bitReader, file);
     }
     file.blockCodec.readBlocks(
-        input,
+        numbers,
         (flags & HAS_IRREGULAR_BLOCKS) == 0,
         hasStampCodes,
         getBase(file.id, BLOCK_ID_FIELD, flags & HAS_RANGE_BLOCK_ID, baseBlockId),
         file.attributes.getBlockCapacity(),
         rangeBases);
+  }
+
+  private void readIdAndTimes(int flags, NumberReader input, Inode file) {
+    file.id = baseInodeId + input.readSignedVarint();
+    file.modificationTime =
+        getBase(file.id, TIME_FIELD, flags & HAS_RANGE_TIME, baseTime) + input.readSignedVarint();
+    file.accessTime =
+        file.modificationTime + ((flags & HAS_ACCESS_TIME) == 0 ? 0 : input.readSignedVarint());
+  }
+
+  private byte[] readExtension(int flags, ByteReader input, Dictionaries dictionaries) {
+    if ((flags & HAS_EXTENSION) == 0) {
+      return Bytes.EMPTY;
+    }
+    return input.skipZero() == (rangeBases == null)
+        ? dictionaries.extensions().apply(input.readBoundedInt("extensionIndex", Integer.MAX_VALUE))
+        : input.readByteString();
   }
 }

@@ -4,6 +4,8 @@ import static io.qjfs.store.StoreFixtures.BLOCK_SIZE;
 import static io.qjfs.store.inode.NamespaceView.INITIAL_GENERATION_STAMP;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.qjfs.store.encoding.BitReader;
+import io.qjfs.store.encoding.BitWriter;
 import io.qjfs.store.encoding.ByteReader;
 import io.qjfs.store.encoding.ByteWriter;
 import io.qjfs.store.encoding.IdRangeBases;
@@ -75,7 +77,8 @@ class BlockListCodecTest {
     for (long count = 1L << 41; blocks.getBlockCount() < 3; count += 13_000) {
       blocks.addBlock((1L << 30) + count, INITIAL_GENERATION_STAMP + count * 103 / 100, BLOCK_SIZE);
     }
-    assertThat(assertRoundTrip(BLOCK_SIZE, true)).isEqualTo(assertRoundTrip(BLOCK_SIZE, false) - 8);
+    assertThat(assertRoundTrip(BLOCK_SIZE, true))
+        .isEqualTo(assertRoundTrip(BLOCK_SIZE, false) - 10);
 
     ByteWriter output = new ByteWriter();
     bases.writeTo(output, 0);
@@ -104,10 +107,18 @@ class BlockListCodecTest {
   private int assertRoundTrip(long blockSize, boolean isLeaf) {
     Form form = BlockListCodec.chooseForm(blocks, blockSize);
     ByteWriter output = new ByteWriter();
-    BlockListCodec.writeBlocks(blocks, form, 7, isLeaf ? bases : null, output);
+    BitWriter bits = new BitWriter().beginNumbers(output);
+    BlockListCodec.writeBlocks(blocks, form, 7, isLeaf ? bases : null, isLeaf ? bits : output);
+    bits.finishNumbers();
     ByteReader input = new ByteReader();
     input.wrapArray(output.getArray(), 0, output.getSize());
-    codec.readBlocks(input, form == Form.REGULAR, true, 7, blockSize, isLeaf ? bases : null);
+    codec.readBlocks(
+        isLeaf ? new BitReader().wrapRemainder(input) : input,
+        form == Form.REGULAR,
+        true,
+        7,
+        blockSize,
+        isLeaf ? bases : null);
     Arrays.fill(output.getArray(), (byte) 0);
 
     assertThat(decoded.getBlockCount()).isEqualTo(blocks.getBlockCount());

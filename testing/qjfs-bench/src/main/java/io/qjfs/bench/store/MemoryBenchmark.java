@@ -1,5 +1,6 @@
 package io.qjfs.bench.store;
 
+import java.util.Locale;
 import static io.qjfs.store.edit.EditBuilder.NO_EXTENSION;
 import static io.qjfs.store.inode.NamespaceView.INITIAL_GENERATION_STAMP;
 import static io.qjfs.store.inode.NamespaceView.ROOT_DIRECTORY;
@@ -27,7 +28,7 @@ import java.util.stream.IntStream;
 /**
  * Measures the store's memory for the aged site: loaded from a checkpoint, and after each round of
  * replacing as many random files as it has. The arguments are the scale and the number of rounds,
- * or {@code built} to build the namespace through edits instead.
+ * or {@code built} to build the namespace through edits instead, and optionally another site.
  */
 public final class MemoryBenchmark {
   private static final long MEMORY_LIMIT_BYTES = 64L << 30;
@@ -59,8 +60,14 @@ public final class MemoryBenchmark {
   }
 
   public static void main(String[] arguments) throws IOException {
+    SiteAge site =
+        arguments.length > 2 ? SiteAge.valueOf(arguments[2].toUpperCase(Locale.ROOT)) : SiteAge.AGED;
     SiteModel model =
-        new SiteModel(new SiteParameters(Double.parseDouble(arguments[0]), 1, SiteAge.AGED));
+        new SiteModel(
+            new SiteParameters(
+                Double.parseDouble(arguments[0]),
+                1,
+                site));
     if (arguments[1].equals("built")) {
       measureBuiltStore(model);
       return;
