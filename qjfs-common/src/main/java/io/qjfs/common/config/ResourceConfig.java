@@ -12,6 +12,8 @@ import java.util.Optional;
  *     an eighth of it
  * @param retryTableOutcomes outcomes of changes that are retained for retries; by default 2^24, and
  *     more if they are recent
+ * @param storageConnections connections of the storage port; by default a third of all, 30,000 at
+ *     most
  * @param watchdog whether child processes end the connections of a killed or paused server
  * @param retainMemory whether the tables outlive the process, for the next one
  */
@@ -19,6 +21,7 @@ public record ResourceConfig(
     @Range(min = 1, max = 1024) Optional<Integer> clientThreads,
     @Range(min = 1 << 20, max = 1L << 42) Optional<Long> memoryLimitBytes,
     @Range(min = 1, max = 1 << 25) Optional<Integer> retryTableOutcomes,
+    @Range(min = 1, max = 1 << 16) Optional<Integer> storageConnections,
     @Default("true") boolean watchdog,
     @Default("true") boolean retainMemory) {
   private static final int DEFAULT_OUTCOME_COUNT = 1 << 24;

@@ -1,5 +1,6 @@
 package io.qjfs.server.checkpoint;
 
+import io.qjfs.common.Libc;
 import io.qjfs.checkpoint.CheckpointInfo;
 import io.qjfs.checkpoint.CheckpointReader;
 import io.qjfs.checkpoint.CheckpointRepository;
@@ -106,6 +107,8 @@ public final class CheckpointLoader {
           source.checkpoint().sizeBytes(),
           TimeUnit.NANOSECONDS.toMillis(readNanos),
           TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos));
+      // glibc keeps the buffers of the loading threads. No call waits for malloc yet.
+      Libc.mallocTrim();
       failureCounts.clear();
       return new Loaded(source.checkpoint().identity(), state);
     } catch (IOException e) {

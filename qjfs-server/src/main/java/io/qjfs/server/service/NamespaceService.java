@@ -184,7 +184,7 @@ public final class NamespaceService implements ServiceCore.RoleListener, AutoClo
             journal,
             this::countClientConnections);
     importControl.start(journal.getRuntime());
-    var descriptors = new DescriptorBudget(Transport.getDescriptorLimit());
+    var descriptors = DescriptorBudget.forProcess(config.resources());
     storageServer =
         RpcServer.create(
             storageLoops,

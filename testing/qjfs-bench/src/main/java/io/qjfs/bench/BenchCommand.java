@@ -374,6 +374,11 @@ public final class BenchCommand implements Callable<Integer> {
         LocalCluster.newBuilder(directory).setTimeout(TargetCluster.TIMEOUT);
     // These precede the user's settings, which replace them.
     overrides.forEach(override -> builder.addArguments("--set", override));
+    // The storage port reserves an eighth for other users than that of the nodes.
+    long storageConnectionCount = site.nodeCount() * 7L / 6;
+    if (clusterOptions.isQjfs() && storageConnectionCount > ClientGroup.getDescriptorLimit() / 4) {
+      builder.addArguments("--set", "resources.storage-connections=" + storageConnectionCount);
+    }
     if (scenarios.contains(Scenario.STORAGE_LOSS)) {
       builder.setConfig("storage.dead-timeout", "1m");
     }
