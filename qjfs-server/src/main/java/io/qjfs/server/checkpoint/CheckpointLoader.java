@@ -1,6 +1,5 @@
 package io.qjfs.server.checkpoint;
 
-import io.qjfs.common.Libc;
 import io.qjfs.checkpoint.CheckpointInfo;
 import io.qjfs.checkpoint.CheckpointReader;
 import io.qjfs.checkpoint.CheckpointRepository;
@@ -12,6 +11,7 @@ import io.qjfs.common.ClusterIdentity;
 import io.qjfs.common.Epochs;
 import io.qjfs.common.Failures;
 import io.qjfs.common.JournalId;
+import io.qjfs.common.Libc;
 import io.qjfs.common.Majority;
 import io.qjfs.common.config.ServerConfig;
 import io.qjfs.journal.protocol.JournalIdentity;

@@ -1,7 +1,7 @@
 package io.qjfs.server.runtime;
 
-import io.qjfs.common.config.ResourceConfig;
 import io.qjfs.common.admin.HttpListener;
+import io.qjfs.common.config.ResourceConfig;
 import io.qjfs.common.memory.HeapShare;
 import io.qjfs.common.net.Transport;
 import io.qjfs.protocol.server.RpcLimits;

@@ -28,7 +28,10 @@ final class AddressSpaceHolders {
   /** The holders take turns in ranges of this many descriptors. */
   private static final int RANGE_SIZE = 128;
 
-  /** Above the connections that the default heap admits. The first holder to finish its ranges closes all higher descriptors. */
+  /**
+   * Above the connections that the default heap admits. The first holder to finish its ranges
+   * closes all higher descriptors.
+   */
   private static final int MAX_DESCRIPTOR = 132 << 10;
 
   private static final int POLLIN = 1;

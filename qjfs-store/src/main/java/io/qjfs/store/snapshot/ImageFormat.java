@@ -9,7 +9,7 @@ final class ImageFormat {
    * The first byte of every chunk. Increment it with each change of these chunks, or of the layout
    * of a node or a row; ImageLayoutTest fails until then.
    */
-  static final int VERSION = 6;
+  static final int VERSION = 7;
 
   /** Repeated: first reference (4 bytes), size in bytes (4), the bytes of adjacent nodes. */
   static final int NODES_CHUNK = 3;

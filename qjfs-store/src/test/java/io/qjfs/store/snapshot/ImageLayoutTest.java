@@ -63,7 +63,7 @@ class ImageLayoutTest {
     }
 
     assertThat("version=%d hash=%016x".formatted(ImageFormat.VERSION, hash))
-        .isEqualTo("version=6 hash=f0f445be769de741");
+        .isEqualTo("version=7 hash=f511b4e00aa36941");
   }
 
   @Test
