@@ -74,7 +74,7 @@ public final class LeafReader {
       long overflow = heap.getAddress(NativeMemory.getInt(address));
       address = overflow + NodeHeader.OVERFLOW_SIZE_BYTES;
       entryLength = NodeHeader.getSizeBytes(overflow) - NodeHeader.OVERFLOW_SIZE_BYTES;
-      if (entryLength > valueBytes.length) {
+      if (entryLength + Long.BYTES > valueBytes.length) {
         valueBytes = new byte[2 * entryLength];
       }
       base.clear();
