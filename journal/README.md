@@ -22,6 +22,8 @@ paths and figures of their time. The [docs](../README.md#documentation) describe
 - [Memory layout of the namespace](store-layout.md)
 - [Memory of an aged namespace](aged-memory.md)
 - [Memory after a rollback or an import](raised-ids.md)
+- [Where the resident memory goes](resident-memory.md)
+- [A billion inodes in one server](billion-inodes.md)
 - [Speed of apply, replay and path lookup](store-speed.md), superseded in part by [replay-speed](replay-speed.md)
 - [Moving a change's work off the sequencer](change-preparation.md)
 - [The retry table](retry-table.md)
@@ -65,6 +67,7 @@ paths and figures of their time. The [docs](../README.md#documentation) describe
 - [Closing a killed server's sockets at once](kill-detection.md)
 - [Resetting a paused server's connections](pause-detection.md)
 - [How clients leave a frozen server](client-failover.md), superseded in part by [pause-detection](pause-detection.md)
+- [100,000 connections](connections.md)
 - [Moving 10,000 connections after a kill](reconnection.md), superseded in part by [planned-handover](planned-handover.md)
 - [The lagging standby at full size](lagging-standby.md)
 - [The parts of a takeover's stall, and what cut them](stall-parts.md)
