@@ -61,6 +61,11 @@ public final class BitReader implements NumberReader {
         | (numberClass < SHORT_CLASS_COUNT ? 0 : highestBit);
   }
 
+  @Override
+  public long readSignedVarint() {
+    return Bytes.decodeZigzag(readVarint());
+  }
+
   private long readLongNumber() {
     int payloadBits = (int) (readBits(CLASS_BITS + LONG_WIDTH_BITS) >>> CLASS_BITS);
     long lowBits = readBits(Integer.SIZE);

@@ -88,6 +88,11 @@ public final class ByteReader implements NumberReader {
     throw new StoreFormatException("Varint is longer than 10 bytes: position=" + position);
   }
 
+  @Override
+  public long readSignedVarint() {
+    return Bytes.decodeZigzag(readVarint());
+  }
+
   /** Reads a varint between 0 and {@code maximum}. */
   public int readBoundedInt(String fieldName, int maximum) {
     long value = readVarint();

@@ -4,9 +4,7 @@ package io.qjfs.store.encoding;
 public sealed interface NumberReader permits ByteReader, BitReader {
   long readVarint();
 
-  default long readSignedVarint() {
-    return Bytes.decodeZigzag(readVarint());
-  }
+  long readSignedVarint();
 
   /** Consumes the next number if it is 0. */
   boolean skipZero();

@@ -156,6 +156,23 @@ final class BlockListCodec {
     }
   }
 
+  /**
+   * Like {@link #readBlocks} for a short regular list in a leaf. Most lists are, and this method's
+   * calls have one receiver type.
+   */
+  boolean tryReadShortList(BitReader input, long baseBlockId, long blockSize) {
+    if (input.getRemainingBytes() > MAX_EAGER_BYTES + Long.BYTES) {
+      return false;
+    }
+    blocks.clear();
+    long blockId = baseBlockId;
+    for (long remaining = input.readVarint(); remaining > 0; remaining -= blockSize) {
+      blockId += input.readSignedVarint();
+      blocks.addBlock(blockId, INITIAL_GENERATION_STAMP, Math.min(remaining, blockSize));
+    }
+    return true;
+  }
+
   private void decodeDeferredBlocks() {
     decodeImpliedBlocks(deferredInput);
   }

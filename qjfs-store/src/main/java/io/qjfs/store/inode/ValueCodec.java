@@ -239,13 +239,14 @@ public final class ValueCodec {
       numbers = bitReader.wrapRemainder(input);
       readIdAndTimes(flags, bitReader, file);
     }
-    file.blockCodec.readBlocks(
-        numbers,
-        (flags & HAS_IRREGULAR_BLOCKS) == 0,
-        hasStampCodes,
-        getBase(file.id, BLOCK_ID_FIELD, flags & HAS_RANGE_BLOCK_ID, baseBlockId),
-        file.attributes.getBlockCapacity(),
-        rangeBases);
+    boolean isRegular = (flags & HAS_IRREGULAR_BLOCKS) == 0;
+    long blockId = getBase(file.id, BLOCK_ID_FIELD, flags & HAS_RANGE_BLOCK_ID, baseBlockId);
+    long blockSize = file.attributes.getBlockCapacity();
+    if (rangeBases == null
+        || !isRegular
+        || !file.blockCodec.tryReadShortList(bitReader, blockId, blockSize)) {
+      file.blockCodec.readBlocks(numbers, isRegular, hasStampCodes, blockId, blockSize, rangeBases);
+    }
   }
 
   private void readIdAndTimes(int flags, NumberReader input, Inode file) {
