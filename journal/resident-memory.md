@@ -47,11 +47,7 @@ but costs a young or restored site a third of a byte per block more.
 
 **`malloc`.** The JVM accounted for only 210 of the 919 MiB. A server now calls `malloc_trim` once after a checkpoint load, when no call can wait for its locks.
 
-SPEED
-
 ## What stands in the way of 32 GiB
-
-RESULT
 
 | Option that was not built | GiB at scale 1 (calculated) | Why not |
 |---|---|---|
