@@ -47,7 +47,23 @@ but costs a young or restored site a third of a byte per block more.
 
 **`malloc`.** The JVM accounted for only 210 of the 919 MiB. A server now calls `malloc_trim` once after a checkpoint load, when no call can wait for its locks.
 
+## Speed
+
+Both versions ran in one JVM, in alternating rounds of a few milliseconds, on 200,000 aged inodes and a busy machine. Separate processes differed by 50% from run to run.
+The figures are ns, the mean of three runs' medians. With so few inodes they show the CPU time, and no gain from fewer cache lines.
+
+| | Lookup with 10 blocks: name with a UUID; without | Entry of a listing | `setTimes`: with; without |
+|---|---|---|---|
+| With the table of UUIDs | 1,278; 1,405 | 244 | 3,661; 3,516 |
+| Packed | 1,351; 1,446 | 263 | 3,858; 3,727 |
+| And a method for short block lists without interface calls (chosen) | 1,337; 1,422 | 252 | 3,838; 3,717 |
+
+The table of UUIDs made no measurable difference in two such runs. **Packing costs 1 to 5% of a lookup and 5% of an edit in the store**, at most 0.2 µs of a call's 100.
+We kept it, because a billion inodes would otherwise pass 80 GiB under load. A lookup table and unchecked loads in the bit reader gained nothing.
+
 ## What stands in the way of 32 GiB
+
+At scale 2.5 the tables now take 77,100 MiB, so they are 30.1 GiB at scale 1. The other 2.7 GiB and the retry table make 33 to 34 (calculated).
 
 | Option that was not built | GiB at scale 1 (calculated) | Why not |
 |---|---|---|
