@@ -1,6 +1,5 @@
 package io.qjfs.bench.store;
 
-import java.util.Locale;
 import static io.qjfs.store.edit.EditBuilder.NO_EXTENSION;
 import static io.qjfs.store.inode.NamespaceView.INITIAL_GENERATION_STAMP;
 import static io.qjfs.store.inode.NamespaceView.ROOT_DIRECTORY;
@@ -21,6 +20,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Locale;
 import java.util.SplittableRandom;
 import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
@@ -61,13 +61,10 @@ public final class MemoryBenchmark {
 
   public static void main(String[] arguments) throws IOException {
     SiteAge site =
-        arguments.length > 2 ? SiteAge.valueOf(arguments[2].toUpperCase(Locale.ROOT)) : SiteAge.AGED;
-    SiteModel model =
-        new SiteModel(
-            new SiteParameters(
-                Double.parseDouble(arguments[0]),
-                1,
-                site));
+        arguments.length > 2
+            ? SiteAge.valueOf(arguments[2].toUpperCase(Locale.ROOT))
+            : SiteAge.AGED;
+    SiteModel model = new SiteModel(new SiteParameters(Double.parseDouble(arguments[0]), 1, site));
     if (arguments[1].equals("built")) {
       measureBuiltStore(model);
       return;
