@@ -100,3 +100,8 @@ With the fix, 135,000 such seeds passed. The rest of the 500,000 did not fit the
 Wrong guess: ten further seeds seemed to show a deletion that lost the second zone. The model's operator had journaled the active's random
 topology, which the checker did not follow. Reading the code for them did show that a decommissioning ignored the spread, unlike HDFS. It now waits
 while the leaving node alone gives a block its second zone or rack. `DecommissioningTest` has both cases.
+
+## Seeds
+
+The short runs of `ReplicaSafetyTest` passed 135,000 seeds after the last fix, 105,000 more before block groups were added, and 148,000 with them. The aim of
+500,000 on one commit is not reached: at idle priority on a busy machine, a thread ran 12 seeds per second.
