@@ -70,8 +70,8 @@ The phases of the first kill. Half, 90% and the last of the storage nodes were k
 | Tables | 9.3 | 7.6/45/396 | 9.8/0.4/2.4 | 5/3.2/7 | 5.8 |
 | Replay | 2 | 9.9/136/528 | 9/1.6/10 | 4.1/3/6.8 | 5.8 |
 
-**After: the same table was not measured.** The one attempt ran on an overloaded host, and timed out before its first restart. So it is not known whether the return meets 8 s and 100 ms, nor what
-the earlier start of the process and of the warm-up gain. What was measured:
+**After,** the server was ready in 12.1, 11.4 and 10.1 s; [where the time goes](where-the-time-goes.md#with-deferred-passes) has that table. The passes, the earlier start and the
+parallel warm-up were only measured together. Other sizes:
 
 | Size | Taking over the tables, s | Deferred passes: store; index, s | Note |
 |---|---|---|---|

@@ -129,3 +129,31 @@ after 10.4, 10.4 and 11.3 s. Cores are user, kernel, and threads that wait for a
 | Replay and the rest of the warm-up | 2.1 | 13/61/308 | 9.7/1.8/9.7 | 4.4/2.9/7.7 | 3.7/2.1/8.7 | 5 |
 
 The machine is busy, and the tail is short. [The return must do less](retained-memory.md#more-threads-do-not-reach-8-s).
+
+## With deferred passes
+
+`steady`, three `failover-kill`, `failover-freeze` and `double-failure` on one cluster of scale 1, on a host that took little CPU time. It has snapshots and erasure
+coding, unused, and paced reports, but not the packed leaves. The server was ready after 12.1, 11.4 and 10.1 s, against 14.3 to 14.9 before and a limit of about 3.
+In the first kill, half, 90% and the last of 7,486 waiting clients were served after 127, 240 and 293 ms, and the restarted server knew half, 90% and nearly all of the nodes after 7.8 s.
+
+| Phase of the first kill | s | Latency p50/p99/max, ms | Restarting server | Active | Driver | Idle cores |
+|---|---|---|---|---|---|---|
+| Takeover | 0.6 | 7.9/70/210 | | 6.7/2.8/5.1 | 5.1/3.9/5.1 | 7.5 |
+| One server | 4.6 | 1.9/6.9/68 | | 6.8/3.3/1.9 | 5.8/2.8/3.6 | 8.6 |
+| Start command and process | 3.6 | 6/32/171 | 4.1/0.9/3.9 | 6.5/2.8/5.6 | 5/2.3/6.4 | 6.3 |
+| Tables | 4.1 | 10/51/223 | 8.5/0.7/6.5 | 5.5/2.6/7.4 | 4.2/2.1/8.2 | 5.2 |
+| Replay | 3.4 | 24/184/657 | 9.9/1.5/15 | 5.1/2.4/9.2 | 3.5/2/9.3 | 4.5 |
+| Rest of the warm-up | 1.1 | 26/178/675 | 8.8/1.6/9.4 | 6.1/2.6/10 | 3.9/2.2/9.5 | 4.4 |
+| Remaining reports, beside the passes | 6.3 | 4/32/372 | 6/0.8/1.8 | 4.5/2.9/3.4 | 5/2.5/5.7 | 6.4 |
+
+- **The warm-up is the limit again.** It took 9 to 11 s and 136,000 to 181,000 calls, although the tables now take 3.2 to 5.2 s. The deferred passes took 2 and 18 to 21 s.
+- **The clients' slowest call got worse,** 664 to 807 ms against 326 to 528. It falls in the replay and the warm-up, when over 30 threads wait for a CPU. The three scratch clusters are the first suspect.
+- **The last nodes are a long tail:** their reports ended 1 to 18 s after readiness.
+
+### Wrong locations after a second kill
+
+In `double-failure`, 255 replies of `getBlockLocations` were wrong. The first listed two of a block's three holders; the other messages were cut off. The digests agreed. The successor had taken
+over 11 s after its start, before its recount. One earlier run without deferred passes had no wrong answer.
+
+The guess, by reading: a node that is overdue or reporting at the restart point loses its locations until it reports again, and a standby is ready while it lacks 1% of the nodes. That fits the tail
+above, and the count: one node is in about 70 replies per second. If so, such a server is not warm yet, and those locations should be kept as unverified. A damaged index is not excluded.
