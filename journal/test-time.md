@@ -116,3 +116,8 @@ two, and clusters are probed every 250 ms instead of 50. The named fault tests o
 
 **The third was missed.** The first figure is 11,500 on a quiet machine, so load inflates both. The ten busiest clusters take a quarter of the total, under
 workloads that send as fast as they can, and about 600 server starts take over another quarter. Less of either would weaken tests. The run on 2 cores is still untimed.
+
+## With snapshots and erasure coding
+
+Runs on 32 cores shared with other work took 899 s before both features, 1,144 s with the block groups, and 1,385 s with both, at load averages of 70 to 180. During a fourth, the host took
+54% of the CPU time in one sample. No run had a quiet machine. `qjfs-blocks` alone took 506 s in the third, on the quarter of the cores that the module tests have.
