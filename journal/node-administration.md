@@ -39,7 +39,8 @@ The first run of `decommission` (scale 0.02, 2,000 nodes, load 0.05) did not end
 it reached only 1,514 nodes. The machine had a load average of 140 from other work, and the cluster got 3.4 cores, so the run does not show whether the copies were the cause.
 
 It also showed that `refreshNodes` reloads the configuration without keeping its connection alive. On three busy cores, a client with a short timeout repeated one call 64 times. `dfsadmin` does not repeat
-it, so `ReloadTest` later failed on a busy machine. The reply is now padded like that of `saveNamespace`.
+it, so `ReloadTest` later failed on a busy machine. The reply is now padded like that of `saveNamespace`. Padding every attempt was wrong: a slow refusal then
+closed the connection each time, and a retrying client never saw it. Only the first attempt is padded.
 
 ## fsck
 

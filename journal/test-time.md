@@ -120,4 +120,4 @@ workloads that send as fast as they can, and about 600 server starts take over a
 ## With snapshots and erasure coding
 
 Runs on 32 cores shared with other work took 899 s before both features, 1,144 s with the block groups, and 1,385 s with both, at load averages of 70 to 180. During a fourth, the host took
-54% of the CPU time in one sample. No run had a quiet machine. `qjfs-blocks` alone took 506 s in the third, on the quarter of the cores that the module tests have.
+37 to 54% of the CPU time in two samples. No run had a quiet machine. `qjfs-blocks` alone took 506 s in the third, on the quarter of the cores that the module tests have.

@@ -57,7 +57,10 @@ record ReloadService(LiveConfig config, NamespaceOptions options, AuditLog audit
   /** Runs {@code onReloaded} on the event loop, or fails the call. */
   void startReload(RpcCall call, Executor eventLoop, Runnable onReloaded) {
     // Every such call has an empty response, and dfsadmin does not repeat it after a timeout.
-    call.keepAliveUntilReply(new byte[0]);
+    // Padding turns an error into a closed connection, so a client that retries must get it then.
+    if (call.getRetryCount() <= 0) {
+      call.keepAliveUntilReply(new byte[0]);
+    }
     Thread.startVirtualThread(
         () -> {
           try {
