@@ -157,3 +157,6 @@ over 11 s after its start, before its recount. One earlier run without deferred 
 
 The guess, by reading: a node that is overdue or reporting at the restart point loses its locations until it reports again, and a standby is ready while it lacks 1% of the nodes. That fits the tail
 above, and the count: one node is in about 70 replies per second. If so, such a server is not warm yet, and those locations should be kept as unverified. A damaged index is not excluded.
+
+It did not recur in one run with 30 snapshots and the striped site, where the successor also preceded its recount. There the return took 18 s with a slowest call of 4.9 s, the index pass
+43 to 57 s, and the last report came after 64 to 70 s. The standby used 3.7 cores instead of 1.4. Replay beside snapshots is [not compacted](snapshots.md); the two features were not measured apart.
