@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>io.qjfs</groupId>
   <artifactId>qjfs-parent</artifactId>
-  <version>0.3.0</version>
+  <version>0.4.0</version>
   <packaging>pom</packaging>
   <description>Highly available HDFS-compatible metadata server on a quorum journal.</description>
   <licenses>

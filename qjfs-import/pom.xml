@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.qjfs</groupId>
     <artifactId>qjfs-parent</artifactId>
-    <version>0.3.0</version>
+    <version>0.4.0</version>
   </parent>
   <artifactId>qjfs-import</artifactId>
   <description>Conversion of an Apache HDFS NameNode's image into a checkpoint.</description>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.qjfs</groupId>
     <artifactId>qjfs-parent</artifactId>
-    <version>0.3.0</version>
+    <version>0.4.0</version>
   </parent>
   <artifactId>qjfs-store</artifactId>
   <description>Multi-version off-heap namespace tables, edits and digest.</description>
