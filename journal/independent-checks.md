@@ -13,7 +13,7 @@ Five models that had written none of the code followed the defects' steps on rea
 
 ## Not fixed at commit 988b1ed
 
-[Bug status](bug-status.md) has the later verdicts.
+[Bug status](bugs/status.md) has the later verdicts.
 
 1. **A forgotten incarnation.** Force a claim with some servers excluded, then force another on servers that never saw the first.
    Return the first group without renaming its directories. If its random incarnation is the higher one, it outranks the current

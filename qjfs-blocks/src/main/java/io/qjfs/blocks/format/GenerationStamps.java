@@ -19,7 +19,7 @@ import io.qjfs.common.Epochs;
  *       branch index separates restores of one backup.
  * </ul>
  *
- * <p>See journal/bug-restored-file-content.md.
+ * <p>See journal/bugs/restored-file-content.md.
  *
  * @param incarnation the incarnation of the active's epoch
  * @param floor the value to which that incarnation has raised the stamp counter

@@ -7,7 +7,7 @@ then wrapped. By reading, forked `libhdfs3` processes share their IDs, and a ret
 **Cause.** User, client ID and call ID were treated as a unique identity, for as long as the outcome was retained.
 
 **Fix.** Each outcome ends with a 14-byte `RequestStamp`: a 40-bit hash of method and request, the service minute and the retry
-count. `RetryMatcher` applies the [rules](../docs/manual/promises.md#limits-of-exactly-once). A second request with the same IDs is recorded under
+count. `RetryMatcher` applies the [rules](../../docs/manual/promises.md#limits-of-exactly-once). A second request with the same IDs is recorded under
 a key derived from its hash. After a counter jump, the active journals a placeholder outcome halfway, so the 64-bit sequence
 moves forward. An earlier release replays all of this to the same digest, because it sees only outcomes and client keys.
 

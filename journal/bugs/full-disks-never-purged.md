@@ -9,7 +9,7 @@
   `namespaceServersPermitAPurgeOnlyIfTheJournalDisksAreFull` and
   `fullJournalDiskRequestsACheckpointAndRetainsTheNewestEdits`.
 - **Rejected:** a first draft purged the retained edits of a nearly full disk, which breaks the promise of
-  `checkpoint.retained-edits`. A [later fix](bug-retained-edits-fill-journal-disks.md) does so once no majority has space.
+  `checkpoint.retained-edits`. A [later fix](retained-edits-fill-journal-disks.md) does so once no majority has space.
 
 ## The purge still depended on luck
 

@@ -4,7 +4,7 @@
 - **Symptom:** if such a release formatted one `cluster-id` twice, a journal disk of the first format was accepted by the second, also after
   an upgrade. Its log could replace acknowledged changes.
 - **Cause:** those releases stored nothing random, so both formats have the nonce 0.
-- **Fix:** the [upgrade nonce](../docs/internals/journal-protocol.md#identity). A disk of the first format looks like a disk of the second
+- **Fix:** the [upgrade nonce](../../docs/internals/journal-protocol.md#identity). A disk of the first format looks like a disk of the second
   that missed the upgrade, so both set their log aside and fetch the current one.
 - **Rejected on paper:** a new journal ID, which standbys of an earlier release would be refused for. A new incarnation, which invalidates every
   checkpoint. Storing the nonce when a stream opens: a majority could then have it before it has the adopted log.

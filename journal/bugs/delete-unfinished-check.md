@@ -8,4 +8,4 @@
   16 times the subtree, because it might otherwise never end: `SubtreeAccessTest.checkSucceedsIfChangesAddWorkWithoutEnd`.
   Succeeding needs a pinned version of the namespace for each check, which was not built.
 - **Attempt, reverted.** At that limit, the check ran once more without slices, in one version. The test passed, but such a walk
-  holds an event loop and all its clients, and any user can cause it. A walk of 2 million directories [took 3 to 4 s](subtree-permissions.md).
+  holds an event loop and all its clients, and any user can cause it. A walk of 2 million directories [took 3 to 4 s](../subtree-permissions.md).

@@ -12,4 +12,4 @@ Independent model testers found the first two; the third was found by reading.
 grown 16 times. The reproduction of the first row showed it. Test: `summarySucceedsAfterItsSubtreeHasGrownManyTimes`.
 
 **Open.** Each keep-alive still uses one of a provider client's retries, so a check that outlasts them fails. The
-[default files](bug-default-client-timeout.md) allow 600, which last at least 10 minutes. A repeated call continues the check.
+[default files](default-client-timeout.md) allow 600, which last at least 10 minutes. A repeated call continues the check.

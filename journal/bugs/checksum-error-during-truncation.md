@@ -6,7 +6,7 @@
   all 15 errors were in the last chunk, and all readers had the locations of a running truncation.
 - **Fix:** `getBlockLocations` waits for a running truncation, unless it is overdue or a new active has resumed it.
 - **Failed attempt:** that rule alone left 9 errors in 49,377 reads, because a series of truncations
-  [counted as one overdue recovery](bug-recovery-inherits-finished-attempt.md). With that fixed, none of 2,304 reads in 393 truncations failed.
+  [counted as one overdue recovery](recovery-inherits-finished-attempt.md). With that fixed, none of 2,304 reads in 393 truncations failed.
 - **Tests:** `OpenBlockScenarioTest.defersReadDuringTruncationUntilItIsOverdue`. `keepsReplicaWhoseTruncationFailedAChecksum` shows
   that the reader's `reportBadBlocks` costs no replica: it names the stamp that the truncation has replaced.
 - **Cost:** such a read waits about one heartbeat.

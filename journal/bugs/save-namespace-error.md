@@ -1,6 +1,6 @@
 # A late failure of `saveNamespace` closes the connection instead of reporting its error
 
-- **Found by** a model, when it built the [keep-alive bytes](client-failover.md#long-calls). **Open.**
+- **Found by** a model, when it built the [keep-alive bytes](../client-failover.md#long-calls). **Open.**
 - **Cause.** The first bytes of a reply fix the lengths of its frame and header. Hadoop's client requires an error's header to fill
   the frame, and a success to have a body after it, so a reply that has begun cannot become an error.
 - **Considered.** Without the bytes, a client with `--fast-failover` times out on every large checkpoint. The server cannot tell

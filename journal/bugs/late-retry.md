@@ -11,4 +11,4 @@ the same state. After the hour, only a declared retry is refused: other calls mo
 
 **Cost.** That memory. A client that reuses retained IDs can get "Outcome unknown" for longer than an hour.
 
-**Open.** Bounded memory [must forget clients](bug-reused-call-ids.md#what-no-server-can-decide) eventually.
+**Open.** Bounded memory [must forget clients](reused-call-ids.md#what-no-server-can-decide) eventually.

@@ -2,7 +2,7 @@
 
 - **Found by:** reading.
 - **Symptom:** with model DataNodes, an open file was longer than its replica. A recovery waits for the operator in that case.
-- **Cause:** [an earlier fix](bug-repeated-close.md) took the length in `updateBlockForPipeline` and `complete` as synced. After a failed
+- **Cause:** [an earlier fix](repeated-close.md) took the length in `updateBlockForPipeline` and `complete` as synced. After a failed
   `Close`, that client's next one skips the flush and states every byte that it has buffered.
 - **Fix:** the length in `updateBlockForPipeline` is journaled apart, in the block's `excessBytes`. Only a `complete` without a block uses it, and needs a
   replica of that length.

@@ -1,6 +1,6 @@
 # After a server restart, one absent DataNode blocked a file with finalized replicas
 
-- **Found by:** an independent model tester, in the fix of [shortened finalized replicas](bug-shortened-finalized-replica.md).
+- **Found by:** an independent model tester, in the fix of [shortened finalized replicas](shortened-finalized-replica.md).
 - **Symptom:** a reopened file that had not been written to stayed open and unreadable, although two holders never restarted.
 - **Cause:** only a server's memory told which DataNode process held a replica when its block was opened.
 - **Fix:** `ProcessRecords` journals each target's process once, with the last block ID and stamp, so it precedes every higher one.

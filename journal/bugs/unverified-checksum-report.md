@@ -3,7 +3,7 @@
 - **Found by** reading.
 - **Symptom.** After a failover, or beyond 64 waiting reports of one user, a corrupt replica stays offered until it is reported again.
   A reader that verifies checksums detects the damage, reads another replica and repeats the report.
-- **Cause.** Any user can name any replica, and the active [verifies](replica-exclusions.md) at most ten per second, so the queue needs a limit.
+- **Cause.** Any user can name any replica, and the active [verifies](../replica-exclusions.md) at most ten per second, so the queue needs a limit.
 - **Test.** `ReplicaVerifierTest.verifiesEveryReportOfOneUser`, an expected failure. No test shows the failover case.
 
 | Considered, not built | Reason |

@@ -2,7 +2,7 @@
 
 - **Found by** an independent model tester: after SIGTERM to the active, 16 of 16 clients got `EOF`.
 - **Cause.** The Go client resends a call only after a `StandbyException` or a failed write. A former active
-  [forwards its calls](bug-go-planned-failover.md) for 6 s, so the client was still connected when the server exited.
+  [forwards its calls](go-planned-failover.md) for 6 s, so the client was still connected when the server exited.
 - **Fix.** A server that had calls without a retry count around its step-down exits no sooner than 9 s after it, which leaves 3 s of
   rejections. Any server that has had such calls closes its listeners 300 ms before its connections.
 - **Test.** `UncountedClientTest`.

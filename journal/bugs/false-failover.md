@@ -6,4 +6,4 @@
   the soft limit, which a cold start can exceed. The benchmark's case was not isolated.
 - **Effect.** The lease ends as it does for any pause, and the other server takes over. Nothing is lost.
 - **Not tried.** Committing the maximum heap at the start costs 6 GiB per server. A longer lease timeout delays real takeovers.
-- **Test.** `HeapCommitTest` shows that a server commits its soft limit before it serves, and keeps a [reserve](false-failovers.md#heap-growth). The stall depends on the machine.
+- **Test.** `HeapCommitTest` shows that a server commits its soft limit before it serves, and keeps a [reserve](../false-failovers.md#heap-growth). The stall depends on the machine.
