@@ -1,7 +1,7 @@
 # Status of the bugs known at commit 988b1ed
 
 Model testers reproduced, collected or suspected these bugs. A model that wrote none of the fixes assigned the verdicts by reading
-the code, the tests and this journal. Bugs that were found later have only their own `bug-*.md` files.
+the code, the tests and this journal. Bugs that were found later have only their own entries.
 
 *Fixed* means that a test covers the fix, unless the row says "by reading" or "by calculation". *Tried* means that an attempt found no
 fix or no cause. *Not attempted* includes bugs that were analyzed or got an expected failure. Every *not a bug* and *impossible* is an

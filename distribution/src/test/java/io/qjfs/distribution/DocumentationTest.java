@@ -41,11 +41,14 @@ class DocumentationTest {
 
   @Test
   void journalIndexListsEveryEntry() throws IOException {
-    String index = Files.readString(ROOT.resolve("journal/README.md"));
     assertThat(listFiles("journal"))
         .filteredOn(file -> isPage(file) && !file.endsWith("README.md"))
         .isNotEmpty()
-        .allMatch(entry -> index.contains("(" + entry.getFileName() + ")"));
+        .allSatisfy(
+            entry ->
+                assertThat(entry.resolveSibling("README.md"))
+                    .content()
+                    .contains("(" + entry.getFileName() + ")"));
   }
 
   private static List<String> findBrokenLinks(List<Path> files, Predicate<Path> isValidTarget)

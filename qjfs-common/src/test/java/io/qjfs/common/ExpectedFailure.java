@@ -13,7 +13,7 @@ import org.junit.jupiter.api.extension.ReflectiveInvocationContext;
 
 /**
  * Replaces {@code @Test} on a test that asserts the correct behavior for a known issue of the
- * README. The build fails if the test passes, or fails for another reason.
+ * README or the manual. The build fails if the test passes, or fails for another reason.
  */
 @Target(ElementType.METHOD)
 @Retention(RetentionPolicy.RUNTIME)
