@@ -46,6 +46,13 @@ import org.slf4j.LoggerFactory;
 final class ServiceSupervisor {
   private static final Logger LOG = LoggerFactory.getLogger(ServiceSupervisor.class);
   private static final Duration LOAD_RETRY_DELAY = Duration.ofSeconds(1);
+
+  /** A server with retained memory needs no peer, so a silent one must not delay it for long. */
+  private static final Duration ADOPTION_STATUS_TIMEOUT = Duration.ofSeconds(2);
+
+  /** Missing a busy peer costs a checkpoint load and every block report, which take minutes. */
+  private static final Duration COPY_STATUS_TIMEOUT = Duration.ofSeconds(10);
+
   private static final Duration RENEWAL_POLL_INTERVAL = Duration.ofMillis(100);
 
   private final ServerContext context;
@@ -199,7 +206,7 @@ final class ServiceSupervisor {
     loadingReason = "it is taking over the memory of its previous process";
     var source =
         CompletableFuture.supplyAsync(
-            () -> copier.findSource(preparation::setActiveCallRate),
+            () -> copier.findSource(ADOPTION_STATUS_TIMEOUT, preparation::setActiveCallRate),
             Thread.ofPlatform().name("copy-status").daemon()::start);
     Optional<MemoryRetention.Adopted> result =
         retention.finishAdoption(
@@ -258,7 +265,9 @@ final class ServiceSupervisor {
     }
     while (!backgroundThreads.isShutdown()) {
       Optional<NamespaceServerConfig> source =
-          mayCopy ? copier.findSource(preparation::setActiveCallRate) : Optional.empty();
+          mayCopy
+              ? copier.findSource(COPY_STATUS_TIMEOUT, preparation::setActiveCallRate)
+              : Optional.empty();
       Optional<NamespaceService> stored =
           mayCopy && source.isEmpty() ? loadImage(requirement) : Optional.empty();
       if (stored.isPresent()) {

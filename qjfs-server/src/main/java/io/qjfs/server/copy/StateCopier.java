@@ -1,7 +1,6 @@
 package io.qjfs.server.copy;
 
 import io.qjfs.blocks.BlockManager;
-import io.qjfs.common.Failures;
 import io.qjfs.common.JournalId;
 import io.qjfs.common.admin.AdminClient;
 import io.qjfs.common.config.ClusterConfig;
@@ -13,18 +12,13 @@ import io.qjfs.server.checkpoint.CheckpointLoader;
 import io.qjfs.server.checkpoint.CheckpointRequirement;
 import io.qjfs.server.checkpoint.JournalIdFile;
 import io.qjfs.server.state.ReplicatedState;
-import io.qjfs.server.status.AdminApi;
-import io.qjfs.server.status.NamespaceServerStatus;
-import io.qjfs.server.status.NamespaceServerStatus.State;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.LongConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -41,7 +35,6 @@ public final class StateCopier {
           16);
 
   private static final Logger LOG = LoggerFactory.getLogger(StateCopier.class);
-  private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(2);
 
   private final ClusterConfig config;
   private final String localId;
@@ -76,50 +69,15 @@ public final class StateCopier {
     mayLoadCheckpoint = true;
   }
 
-  /**
-   * Returns a ready standby, or else the active, from which no copy was attempted.
-   *
-   * @param callRateListener receives the active's calls per second, on another thread
-   */
-  public Optional<NamespaceServerConfig> findSource(LongConsumer callRateListener) {
-    var choice = new CompletableFuture<Optional<NamespaceServerConfig>>();
-    var active = new AtomicReference<Optional<NamespaceServerConfig>>(Optional.empty());
-    CompletableFuture<?>[] requests =
-        config.namespaceServers().stream()
-            .filter(server -> !server.id().equals(localId) && !excludedIds.contains(server.id()))
-            .map(
-                server ->
-                    CompletableFuture.runAsync(
-                        () -> proposeSource(server, choice, active, callRateListener),
-                        Thread.ofPlatform().name("copy-status").daemon()::start))
-            .toArray(CompletableFuture<?>[]::new);
-    // A copy slows the source's clients, so the active is chosen only if no standby answers.
-    var _ = CompletableFuture.allOf(requests).whenComplete((_, _) -> choice.complete(active.get()));
-    return choice.join();
-  }
-
-  private void proposeSource(
-      NamespaceServerConfig server,
-      CompletableFuture<Optional<NamespaceServerConfig>> choice,
-      AtomicReference<Optional<NamespaceServerConfig>> active,
-      LongConsumer callRateListener) {
-    try {
-      NamespaceServerStatus status =
-          adminClient.call(
-              server.getAdminAddress(),
-              AdminApi.STATUS_PATH,
-              NamespaceServerStatus.class,
-              STATUS_TIMEOUT);
-      State state = status.state();
-      if (state == State.ACTIVE) {
-        callRateListener.accept(status.reads().perSecond() + status.changes().perSecond());
-        active.set(Optional.of(server));
-      } else if (state == State.STANDBY) {
-        choice.complete(Optional.of(server));
-      }
-    } catch (IOException e) {
-      LOG.debug("No status from {}: {}", server.id(), Failures.describeFailure(e));
-    }
+  /** Returns the choice of {@link SourceFinder} among the servers without an attempted copy. */
+  public Optional<NamespaceServerConfig> findSource(
+      Duration statusTimeout, LongConsumer callRateListener) {
+    return new SourceFinder(adminClient, statusTimeout, callRateListener)
+        .findSource(
+            config.namespaceServers().stream()
+                .filter(
+                    server -> !server.id().equals(localId) && !excludedIds.contains(server.id()))
+                .toList());
   }
 
   /** Makes one attempt. After a failure, {@code blocks} must be closed. */
