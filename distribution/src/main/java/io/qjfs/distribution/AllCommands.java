@@ -54,6 +54,7 @@ public final class AllCommands {
         HadoopToolCommand.DfsAdmin.class,
         HadoopToolCommand.Fsck.class,
         HadoopToolCommand.Balancer.class,
+        HadoopToolCommand.ErasureCoding.class,
         HadoopToolCommand.HaAdmin.class,
         BenchCommand.class,
         FaultTestCommand.class,

@@ -18,6 +18,7 @@ import org.apache.hadoop.hdfs.HdfsConfiguration;
 import org.apache.hadoop.hdfs.tools.DFSAdmin;
 import org.apache.hadoop.hdfs.tools.DFSHAAdmin;
 import org.apache.hadoop.hdfs.tools.DFSck;
+import org.apache.hadoop.hdfs.tools.ECAdmin;
 import org.apache.hadoop.security.UserGroupInformation;
 import org.apache.hadoop.util.ReflectionUtils;
 import org.apache.hadoop.util.Tool;
@@ -129,6 +130,17 @@ public abstract class HadoopToolCommand implements Callable<Integer> {
     Tool createTool(Configuration configuration) throws ClassNotFoundException {
       return ReflectionUtils.newInstance(
           Class.forName(TOOL_CLASS).asSubclass(Tool.class), configuration);
+    }
+  }
+
+  @Command(
+      name = "ec",
+      description = "Run Hadoop's erasure coding tool.",
+      footer = "%nExample:%n  qjfs ec -listPolicies")
+  public static final class ErasureCoding extends HadoopToolCommand {
+    @Override
+    Tool createTool(Configuration configuration) {
+      return new ECAdmin(configuration);
     }
   }
 
