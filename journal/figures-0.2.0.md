@@ -55,7 +55,7 @@ journal purge. A target counts as met only if every run meets it.
 6. The checkpoint takes 37 to 41 s, on the disk and cores of every other server. The cause was not isolated at this size.
 7. **Change p99 limits the held rate, and the sequencer limits saturation**, at about 4.3 µs per edit in a profile of an earlier commit. In the
    first run, 117,000 failed after 55 s, and the search ended with its fallback rate.
-8. The peak reaches 28.1 to 28.2 GiB in `failover-kill` and 29.1 to 29.2 in `lagging-standby`. See also [churn](../docs/manual/sizing.md#memory-under-churn).
+8. The peak reaches 28.1 to 28.2 GiB in `failover-kill` and 29.1 to 29.2 in `lagging-standby`. See also [churn](#memory-under-churn).
 
 [The audit](../docs/audit.md#the-main-job-on-separate-machines) has the kill and the freeze on separate machines.
 
@@ -218,3 +218,27 @@ two rounds of file replacement.
 - A cluster with 50,000 connections, or a failover with more than 2^31 blocks.
 - `soak`, `churn`, `overload` and `--write-namespace` at full size.
 - Against HDFS: files with blocks, or more than 10 million inodes.
+
+## Memory under churn
+
+One run of a cluster with 6.4 million inodes and 17.6 million blocks, on 8 cores (40 minutes):
+
+| Namespace | Bytes in use per inode | Bytes per block | Resident memory, GiB |
+|---|---|---|---|
+| Generated, with a nearly empty retry table (`steady`) | 37.9 | 10.7 | 1.73 |
+| Built through client calls | 31.2 | 10.7 | 2.52 |
+| Every file replaced once | 35.0 | 13.2 | 2.62 |
+| Twice | 34.7 | 13.2 | 2.63 |
+| Three times | 34.7 | 13.2 | 2.63 |
+
+```sh
+QJFS_STORAGE_SIM_OPTS="-Xmx14g -XX:SoftMaxHeapSize=10g" bin/qjfs bench churn --write-namespace --scale 0.016 \
+  --load 0.02 --set checkpoint.interval-edits=5000000 --set checkpoint.retained-edits=2000000 --set audit.max-files=2
+```
+
+The three keys only save disk space. The written files have one owner and close times, unlike the generated ones, so
+plan with the higher figure. The block table grew once, by 4 million free slots; above 134 million blocks, that
+reserve is 3%.
+
+Extrapolated to 400 million inodes, a server needs 28.2 GiB under churn. It needs 29.2 GiB once block IDs take
+one more byte, after at least 2 billion new blocks. This run did not reach that state.
