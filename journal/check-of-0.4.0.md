@@ -17,7 +17,7 @@ load was 70 to 140, so the durations say nothing about speed. [Changed tests](te
 
 ## Histories under faults
 
-The promises checked are P1 to P6 of the [manual](../docs/manual/promises.md), which include those of the brief, and that service resumes by itself.
+The promises checked are P1 to P6 of the [manual](../docs/manual/promises.md), and that service resumes by itself.
 
 | Run | Calls | Violations | Takeovers of retained memory |
 |---|---|---|---|

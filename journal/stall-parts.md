@@ -4,7 +4,7 @@
 ([profile](where-the-time-goes.md#after-the-merge)). Our guess was that the rest is the closing and accepting of 10,000 sockets.
 
 The driver now records when each step of a call ends, and `qjfs bench` prints the
-[parts](../docs/testing/benchmarks.md#where-the-time-goes) for the clients that waited.
+[parts](../docs/testing/benchmark-output.md#where-the-time-goes) for the clients that waited.
 
 ## Four cores of a busy machine
 

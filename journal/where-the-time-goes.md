@@ -89,7 +89,7 @@ Main, on the fresh site at scale 0.01 with empty files and load 0.035; three alt
 
 One run of 538103e on a quiet 32-core machine, with `testing/qjfs-bench/run-suite 'steady failover-kill failover-freeze --scale 1'`.
 It took 472 s and 25 GB of disk, with no wrong answer, failed call or false failover. The cluster's start took 240 s: 40 to generate,
-80 to load, 97 for the full reports. [Benchmarks](../docs/testing/benchmarks.md#where-the-time-goes) defines the columns.
+80 to load, 97 for the full reports. [Benchmarks](../docs/testing/benchmark-output.md#where-the-time-goes) defines the columns.
 
 | | Kill | Freeze | Limit, as above |
 |---|---|---|---|

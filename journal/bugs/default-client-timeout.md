@@ -1,6 +1,6 @@
 # Clients with the default files waited 2 minutes for a frozen machine
 
-- **Found by** a model that compared the documents with the brief, which asks for a takeover in seconds.
+- **Found by** a model that compared the documents with the requirements, which ask for a takeover in seconds.
 - **Cause.** Hadoop has no timeout per nameservice, and a [global short one](../client-failover.md) broke `saveNamespace`, `close()`,
   YARN and other clusters. The default files therefore set none.
 - **Fix.** Hadoop expands variables whenever it reads a key, and an HDFS failover proxy reads the timeout from a private copy in which

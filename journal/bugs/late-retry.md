@@ -1,6 +1,6 @@
 # A retry was executed again although memory was free
 
-**Found by** a model that compared the documented limits with the brief.
+**Found by** a model that compared the documented limits with the requirements.
 
 **Cause.** A client's record, which turns a retry without an outcome into "Outcome unknown", was removed an hour after its last eviction.
 
