@@ -8,6 +8,7 @@ import io.qjfs.common.admin.Json;
 import io.qjfs.common.config.ClusterConfig;
 import io.qjfs.common.config.NamespaceServerConfig;
 import io.qjfs.common.tls.CertificateAuthority;
+import io.qjfs.common.tls.MemberRole;
 import io.qjfs.common.tls.TlsIdentity;
 import io.qjfs.server.PortReservations;
 import io.qjfs.server.status.AdminApi;
@@ -94,6 +95,7 @@ class SourceFinderTest {
       throws IOException {
     var server =
         AdminServer.start(config.getServer(id).getAdminAddress(), TlsIdentity.load(config, id));
+    server.grantAccess(AdminApi.STATUS_PATH, MemberRole.NAMESPACE_SERVER);
     server.addHandler(AdminApi.STATUS_PATH, handler);
     return server;
   }
