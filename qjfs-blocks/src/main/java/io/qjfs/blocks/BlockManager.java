@@ -19,7 +19,7 @@ import io.qjfs.blocks.health.BlockStatistics;
 import io.qjfs.blocks.health.FailedAppends;
 import io.qjfs.blocks.health.LocationCoverage;
 import io.qjfs.blocks.health.ScanRequests;
-import io.qjfs.blocks.health.StorageReach;
+import io.qjfs.blocks.health.StorageCoverage;
 import io.qjfs.blocks.health.UnhealthyBlockCounts;
 import io.qjfs.blocks.index.BlockIdAllocator;
 import io.qjfs.blocks.index.BlockIndex;
@@ -398,11 +398,11 @@ public final class BlockManager extends LocatingBlockService implements AutoClos
   }
 
   /** Returns a value that is at most 100 ms old. */
-  public StorageReach getStorageReach() {
-    return coverage.getReach();
+  public StorageCoverage getStorageCoverage() {
+    return coverage.getStorageCoverage();
   }
 
-  /** Returns whether {@link #getStorageReach} may predate a pause of this server. */
+  /** Returns whether {@link #getStorageCoverage} may predate a pause of this server. */
   public boolean isAwaitingHeartbeats() {
     return coverage.isAwaitingHeartbeats();
   }

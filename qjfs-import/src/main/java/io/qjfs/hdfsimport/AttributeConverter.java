@@ -44,7 +44,8 @@ final class AttributeConverter {
   private final Refusals refusals;
   private final Map<AttributesKey, InodeAttributes> attributesByKey = new ConcurrentHashMap<>();
 
-  AttributeConverter(ImageFile image, PolicyTable policies, Refusals refusals) throws IOException {
+  AttributeConverter(FsImageFile image, PolicyTable policies, Refusals refusals)
+      throws IOException {
     this.policies = policies;
     this.refusals = refusals;
     try (InputStream input = image.openSection(SectionName.STRING_TABLE)) {

@@ -17,7 +17,7 @@ import org.apache.hadoop.hdfs.server.namenode.FsImageProto.SnapshotSection;
 final class ImageFeatures {
   private ImageFeatures() {}
 
-  static void checkFeatures(ImageFile image, NameSystemSection nameSystem, Refusals refusals)
+  static void checkFeatures(FsImageFile image, NameSystemSection nameSystem, Refusals refusals)
       throws IOException {
     image.listUnknownSections().forEach(name -> refusals.addText("Unknown image sections", name));
     if (nameSystem.getRollingUpgradeStartTime() != 0) {
@@ -41,7 +41,7 @@ final class ImageFeatures {
   }
 
   /** Omits the policies that qjfs cannot store. Only their use is refused. */
-  static PolicyTable readPolicies(ImageFile image) throws IOException {
+  static PolicyTable readPolicies(FsImageFile image) throws IOException {
     var table = new PolicyTable();
     for (ErasureCodingPolicyProto policy :
         image

@@ -53,11 +53,11 @@ public record ImageImporter(
     Path imagePath = source.findLatestImage();
     CompletableFuture<Void> verification =
         CompletableFuture.runAsync(
-            () -> Uncheck.run(() -> ImageFile.verifyChecksum(imagePath)),
+            () -> Uncheck.run(() -> FsImageFile.verifyChecksum(imagePath)),
             Thread.ofPlatform().daemon()::start);
     ImportReport report;
     try {
-      report = convertImage(ImageFile.openImage(imagePath), output);
+      report = convertImage(FsImageFile.openImage(imagePath), output);
     } catch (IOException | RuntimeException | OutOfMemoryError e) {
       // Damage can cause any of these, and is the better explanation.
       waitForVerification(verification);
@@ -72,7 +72,7 @@ public record ImageImporter(
     FutureIO.awaitFuture(verification);
   }
 
-  private ImportReport convertImage(ImageFile image, ChunkSink output) throws IOException {
+  private ImportReport convertImage(FsImageFile image, ChunkSink output) throws IOException {
     Refusals refusals = new Refusals();
     if (source.isInUse()) {
       refusals.addText("A running NameNode (stop it)", source.path().toString());

@@ -20,7 +20,7 @@ import org.apache.hadoop.hdfs.server.namenode.FsImageProto.SecretManagerSection.
 final class ImageTokens {
   private ImageTokens() {}
 
-  static List<StoredRecord> readTokens(ImageFile image, Refusals refusals) throws IOException {
+  static List<StoredRecord> readTokens(FsImageFile image, Refusals refusals) throws IOException {
     try (InputStream input = image.openSection(SectionName.SECRET_MANAGER)) {
       SecretManagerSection header = SecretManagerSection.parseDelimitedFrom(input);
       Map<Integer, HmacUtils> signersByKeyId = new HashMap<>();

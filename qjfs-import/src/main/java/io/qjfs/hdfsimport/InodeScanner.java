@@ -24,7 +24,7 @@ import org.apache.hadoop.hdfs.server.namenode.FsImageProto.INodeSection.INode;
 import org.apache.hadoop.thirdparty.protobuf.CodedInputStream;
 
 /** The passes over an image's directories and inodes. */
-record InodeScanner(ImageFile image, long inodeCount, InodeLinks links, ImportProgress progress) {
+record InodeScanner(FsImageFile image, long inodeCount, InodeLinks links, ImportProgress progress) {
   private static final int PROGRESS_INTERVAL = 1 << 16;
   private static final int GROUP_BYTES = 8 << 20;
 

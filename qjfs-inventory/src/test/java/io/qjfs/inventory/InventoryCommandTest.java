@@ -122,7 +122,7 @@ class InventoryCommandTest {
     private void applyEdit() {
       store.apply(edit.getPrimitives());
       store.sealVersion(store.getPublishedTxid() + 1);
-      store.publish(store.getPublishedTxid() + 1);
+      store.publishVersion(store.getPublishedTxid() + 1);
     }
 
     private static byte[] getName(String path) {

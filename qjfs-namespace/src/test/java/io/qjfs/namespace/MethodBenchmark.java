@@ -217,8 +217,8 @@ class MethodBenchmark {
         name + " parse", index -> changes[index] = method.parse(CALLER, requests.get(index)));
     // Without preparation, complete would not check the replica and so would not close the file.
     if (variant != Variant.UNPREPARED || name.equals("complete")) {
-      context.reset(reader.begin(), false);
-      measureStage(name + " prepare", index -> changes[index].prepare(context));
+      context.reset(reader.beginRead(), false);
+      measureStage(name + " prepare", index -> changes[index].prepareChange(context));
       reader.end();
     }
     // The real sequencer runs on another core, so the earlier stages must not warm its cache.
@@ -243,7 +243,7 @@ class MethodBenchmark {
           store.apply(edit.getPrimitives());
         });
     store.sealVersion(++txid);
-    store.publish(txid);
+    store.publishVersion(txid);
   }
 
   private void runReads(List<String> paths) throws Exception {
@@ -253,7 +253,7 @@ class MethodBenchmark {
             .toList();
     var method = (ReadMethod) methods.find(Protocols.CLIENT, "getFileInfo");
     ByteBuf reply = Unpooled.buffer();
-    context.reset(reader.begin(), false);
+    context.reset(reader.beginRead(), false);
     measureStage(
         "getFileInfo",
         index -> method.execute(context, CALLER, requests.get(index), reply.clear()));
@@ -276,7 +276,7 @@ class MethodBenchmark {
             .toList();
     var method = (ReadMethod) methods.find(Protocols.CLIENT, "getListing");
     ByteBuf reply = Unpooled.buffer(4096);
-    context.reset(reader.begin(), false);
+    context.reset(reader.beginRead(), false);
     measureStage(
         "getListing of 16 files",
         index -> method.execute(context, CALLER, requests.get(index), reply.clear()));

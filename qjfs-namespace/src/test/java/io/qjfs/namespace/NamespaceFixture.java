@@ -176,7 +176,7 @@ public final class NamespaceFixture implements AutoCloseable {
     // Changes cover path resolution without a hint.
     PathHint hint = ReadMethod.findPathHint(request);
     reader.resolvePaths(hint == null ? List.of() : List.of(hint));
-    context.reset(reader.begin(), waitingAllowed);
+    context.reset(reader.beginRead(), waitingAllowed);
     if (hint != null) {
       context.setPathHint(hint);
     }
@@ -226,7 +226,7 @@ public final class NamespaceFixture implements AutoCloseable {
 
   public void prepareChange(Change change, boolean waitingAllowed) throws NotReadyException {
     try {
-      change.prepare(context.reset(reader.begin(), waitingAllowed));
+      change.prepareChange(context.reset(reader.beginRead(), waitingAllowed));
       return;
     } catch (NotReadyException e) {
       checkRepeatable(e, waitingAllowed);
@@ -264,7 +264,7 @@ public final class NamespaceFixture implements AutoCloseable {
     long maxIndexBytes = usage.getBlockIndexBytes() + edit.getCost().getTotalBytes();
     store.apply(edit.getPrimitives());
     store.sealVersion(++txid);
-    store.publish(txid);
+    store.publishVersion(txid);
     replayChecker.addEdit(edit.getPrimitives());
     assertThat(usage.getOpenFileBytes()).isLessThanOrEqualTo(maxOpenFileBytes);
     assertThat(usage.getBlockIndexBytes()).isLessThanOrEqualTo(maxIndexBytes);
@@ -287,7 +287,7 @@ public final class NamespaceFixture implements AutoCloseable {
 
   public String runCheckSlice(FileSystemCheck check) throws RemoteError {
     try {
-      check.tryRunSlice(context.reset(reader.begin(), false), blocks);
+      check.tryRunSlice(context.reset(reader.beginRead(), false), blocks);
       return check.takeOutput();
     } finally {
       reader.end();
@@ -313,7 +313,7 @@ public final class NamespaceFixture implements AutoCloseable {
     timeMillis += elapsedMillis;
     List<Change> changes =
         methods.collectBackgroundChanges(
-            context.reset(reader.begin(), false), elapsedMillis, editCount);
+            context.reset(reader.beginRead(), false), elapsedMillis, editCount);
     reader.end();
     for (Change change : changes) {
       planChange(change);

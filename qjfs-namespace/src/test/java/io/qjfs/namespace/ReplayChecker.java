@@ -61,7 +61,7 @@ final class ReplayChecker implements AutoCloseable {
     assertThat(replica.sealVersion(txid))
         .as("digest after replay, txid=%d", txid)
         .isEqualTo(writer.getPublishedDigest());
-    replica.publish(txid);
+    replica.publishVersion(txid);
     assertThat(replica.getLatestView().getSummary(NamespaceView.ROOT_DIRECTORY))
         .isEqualTo(writer.getLatestView().getSummary(NamespaceView.ROOT_DIRECTORY));
   }

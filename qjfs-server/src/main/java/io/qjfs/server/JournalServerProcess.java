@@ -134,7 +134,7 @@ public final class JournalServerProcess implements AutoCloseable {
           ServerReport.selectMembers(reporter.collectJournalServers()),
           getStatus(),
           System.nanoTime());
-      boolean isReady = progress.findObstacle(runtime.getEventCounts()) == null;
+      boolean isReady = progress.findNotReadyReason(runtime.getEventCounts()) == null;
       LockSupport.parkNanos((isReady ? READY_POLL_INTERVAL : RECOVERING_POLL_INTERVAL).toNanos());
     }
   }
@@ -152,7 +152,7 @@ public final class JournalServerProcess implements AutoCloseable {
         log,
         identity,
         findDiskError(),
-        progress.findObstacle(runtime.getEventCounts()),
+        progress.findNotReadyReason(runtime.getEventCounts()),
         runtime.getEventCounts(),
         TimeUnit.NANOSECONDS.toMicros(runtime.getMaxLeaseSilenceNanos()),
         TimeUnit.NANOSECONDS.toMicros(runtime.getMaxMachineSilenceNanos()),

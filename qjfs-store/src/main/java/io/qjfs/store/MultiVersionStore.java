@@ -137,7 +137,7 @@ final class MultiVersionStore implements NamespaceStore {
   }
 
   @Override
-  public void publish(long txid) {
+  public void publishVersion(long txid) {
     registry.checkOpen();
     while (!unpublishedVersions.isEmpty() && unpublishedVersions.getFirst().txid() <= txid) {
       publishVersion(unpublishedVersions.removeFirst());
@@ -260,7 +260,7 @@ final class MultiVersionStore implements NamespaceStore {
 
   private FeatureLevel readPublishedLevel() {
     try (NamespaceReader reader = newReader()) {
-      return reader.begin().getFeatureLevel();
+      return reader.beginRead().getFeatureLevel();
     }
   }
 

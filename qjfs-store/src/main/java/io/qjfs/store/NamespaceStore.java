@@ -19,8 +19,8 @@ import java.util.Set;
 
 /**
  * The multi-version namespace. Edits change the <em>latest</em> version; {@link #sealVersion} makes
- * it immutable; {@link #publish} shows a sealed version to readers; {@link #rollback} drops every
- * unpublished version.
+ * it immutable; {@link #publishVersion} shows a sealed version to readers; {@link #rollback} drops
+ * every unpublished version.
  *
  * <p>One thread, the sequencer, calls every method that does not say otherwise.
  */
@@ -76,7 +76,7 @@ public interface NamespaceStore extends AutoCloseable {
    * Applies the remaining bytes of a heap buffer, without changing the buffer's position.
    *
    * @throws StoreFormatException if a primitive is malformed or its precondition fails; only {@link
-   *     #publish} and {@link #close} are then valid until {@link #rollback}
+   *     #publishVersion} and {@link #close} are then valid until {@link #rollback}
    */
   void apply(ByteBuffer primitives);
 
@@ -110,7 +110,7 @@ public interface NamespaceStore extends AutoCloseable {
   long sealVersion(long lastTxid);
 
   /** Publishes every sealed version up to {@code txid} and reports their block changes. */
-  void publish(long txid);
+  void publishVersion(long txid);
 
   /** Spends up to about a millisecond on freeing what released snapshots have retained. */
   void freeRetainedMemory();

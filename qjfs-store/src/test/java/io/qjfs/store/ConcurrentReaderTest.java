@@ -51,7 +51,7 @@ class ConcurrentReaderTest {
       addClosedFile(store, ROOT_DIRECTORY, "file" + i, i % 100 == 0 ? 300 : 1);
     }
     sealMarkedVersion(1, 1);
-    store.publish(1);
+    store.publishVersion(1);
     try (ExecutorService executor = Executors.newCachedThreadPool()) {
       List<Future<?>> readers =
           List.of(executor.submit(this::runReader), executor.submit(this::runReader));
@@ -75,12 +75,12 @@ class ConcurrentReaderTest {
       if (random.nextInt(5) == 0) {
         changeNamespace(fileParents.clone());
         sealMarkedVersion(txid, -1);
-        store.publish(txid - 1);
+        store.publishVersion(txid - 1);
         store.rollback();
       }
       changeNamespace(fileParents);
       sealMarkedVersion(txid, txid);
-      store.publish(txid - random.nextInt(3));
+      store.publishVersion(txid - random.nextInt(3));
       if (checkpoint.isDone()) {
         checkpoint.get();
         NamespaceSnapshot snapshot = store.pinSnapshot();
@@ -129,7 +129,7 @@ class ConcurrentReaderTest {
     try (NamespaceReader reader = store.newReader()) {
       while (!isFinished.get()) {
         long publishedTxid = store.getPublishedTxid();
-        NamespaceView view = reader.begin();
+        NamespaceView view = reader.beginRead();
         Set<Long> fileIds = new HashSet<>();
         checkSubtree(view, ROOT_DIRECTORY, fileIds);
         view.readDirectory(ROOT_DIRECTORY, root);

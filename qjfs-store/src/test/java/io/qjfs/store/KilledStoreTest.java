@@ -140,7 +140,7 @@ class KilledStoreTest {
         } else if (digest != NativeMemory.getLong(digestAddress)) {
           throw new AssertionError("The digest differs from the journaled one: txid=" + txid);
         }
-        store.publish(txid);
+        store.publishVersion(txid);
       }
     }
 

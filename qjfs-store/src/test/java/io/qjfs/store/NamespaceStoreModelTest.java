@@ -78,7 +78,7 @@ class NamespaceStoreModelTest {
     List<Long> emptyCharges = StoreFixtures.listCharges(store);
     var generator = new RandomEditGenerator(random);
     try (NamespaceReader reader = store.newReader()) {
-      NamespaceView readerView = reader.begin();
+      NamespaceView readerView = reader.beginRead();
       SealedVersion readerVersion = committed.getLast();
       for (int step = 0; step < STEP_COUNT; step++) {
         if (step >= STEP_COUNT / 2
@@ -100,7 +100,7 @@ class NamespaceStoreModelTest {
         } else if (choice < 296) {
           readerVersion.model.assertMatches(readerView);
           reader.end();
-          readerView = reader.begin();
+          readerView = reader.beginRead();
           readerVersion = committed.getLast();
           assertThat(reader.getTxid()).isEqualTo(readerVersion.txid);
         } else if (choice < 298 || pins.isEmpty()) {
@@ -154,7 +154,7 @@ class NamespaceStoreModelTest {
     for (int i = 0; i < count && !unpublished.isEmpty(); i++) {
       committed.add(unpublished.removeFirst());
     }
-    store.publish(committed.getLast().txid);
+    store.publishVersion(committed.getLast().txid);
     assertThat(store.getPublishedDigest()).isEqualTo(committed.getLast().digest);
     if (random.nextInt(5) == 0) {
       assertBlocks(store, listener, committed.getLast().model);
@@ -195,7 +195,7 @@ class NamespaceStoreModelTest {
             chunks,
             pin.version.txid);
     try (NamespaceReader reader = imageCopy.newReader()) {
-      NamespaceView copiedView = reader.begin();
+      NamespaceView copiedView = reader.beginRead();
       assertThat(imageCopy.getLatestView().getHeightBound(NamespaceView.ROOT_DIRECTORY))
           .isEqualTo(pin.version.model.root.computeHeight());
       replayEdits(imageCopy);
@@ -212,7 +212,7 @@ class NamespaceStoreModelTest {
     }
     replica.replayEdits(replica.compactEdits(ByteBuffer.wrap(edits.toByteArray())));
     assertThat(replica.sealVersion(committed.getLast().txid)).isEqualTo(committed.getLast().digest);
-    replica.publish(committed.getLast().txid);
+    replica.publishVersion(committed.getLast().txid);
   }
 
   private void rebuildReplica(Pin pin) throws IOException {
@@ -232,7 +232,7 @@ class NamespaceStoreModelTest {
   private static void assertBlocks(
       NamespaceStore store, RecordingBlockListener listener, NamespaceModel expected) {
     try (NamespaceReader reader = store.newReader()) {
-      assertEquals(reader.begin().getBlockCount(), listener.blocks.size());
+      assertEquals(reader.beginRead().getBlockCount(), listener.blocks.size());
       assertTrue(listener.blocks.entrySet().containsAll(expected.collectBlocks().entrySet()));
     }
   }

@@ -86,7 +86,7 @@ public final class StoreFixtures {
   public static long commitVersion(NamespaceStore store) {
     long txid = store.getPublishedTxid() + 1;
     long digest = store.sealVersion(txid);
-    store.publish(txid);
+    store.publishVersion(txid);
     return digest;
   }
 

@@ -21,7 +21,7 @@ import java.util.function.Predicate;
  * @param maxSortedReportBytes off-heap memory in which full reports are sorted
  * @param maxDeferredReplicas reported replicas kept until the edit of their block arrives
  * @param maxQueuedDeletions replicas of deleted blocks kept until their node's next heartbeat
- * @param minSurplusBytes index memory for excess and invalid replicas, apart from a share per block
+ * @param minExcessBytes index memory for excess and invalid replicas, apart from a share per block
  * @param minReusableSlots free table slots required before the allocator wraps around
  * @param minChecksumReplicas known replicas from which a node's reports are compared by checksum
  * @param topology rack by IP address or host name
@@ -42,7 +42,7 @@ public record BlockOptions(
     long maxSortedReportBytes,
     long maxDeferredReplicas,
     long maxQueuedDeletions,
-    long minSurplusBytes,
+    long minExcessBytes,
     long minReusableSlots,
     long minChecksumReplicas,
     Map<String, String> topology,
@@ -73,7 +73,7 @@ public record BlockOptions(
     private long maxQueuedDeletions =
         HeapShare.QUEUED_DELETIONS.getEntryLimit(QUEUED_REPLICA_BYTES, 1 << 24);
     private long maxSortedReportBytes = 512L << 20;
-    private long minSurplusBytes = 64 << 20;
+    private long minExcessBytes = 64 << 20;
     private long minReusableSlots = 1 << 22;
     private long minChecksumReplicas = 1 << 14;
     private Map<String, String> topology = Map.of();
@@ -152,8 +152,8 @@ public record BlockOptions(
       return this;
     }
 
-    public Builder setMinSurplusBytes(long minSurplusBytes) {
-      this.minSurplusBytes = minSurplusBytes;
+    public Builder setMinExcessBytes(long minExcessBytes) {
+      this.minExcessBytes = minExcessBytes;
       return this;
     }
 
@@ -192,7 +192,7 @@ public record BlockOptions(
           maxSortedReportBytes,
           maxDeferredReplicas,
           maxQueuedDeletions,
-          minSurplusBytes,
+          minExcessBytes,
           minReusableSlots,
           minChecksumReplicas,
           Map.copyOf(topology),

@@ -41,7 +41,7 @@ public final class RecordFormat {
   /** Keeps the largest record within one page. */
   public static final int MAX_REPLICA_COUNT = 2048;
 
-  public static final long SURPLUS_FLAG = 1L << RecordAllocator.HANDLE_BITS;
+  public static final long EXCESS_FLAG = 1L << RecordAllocator.HANDLE_BITS;
 
   private static final int REPLICATION_SHIFT = 36;
   private static final int MAX_PLAIN_REPLICATION = 512;
@@ -72,7 +72,7 @@ public final class RecordFormat {
   }
 
   public static long getHandle(long word) {
-    return word & (SURPLUS_FLAG - 1);
+    return word & (EXCESS_FLAG - 1);
   }
 
   /** Also true for a compact group, and for an incomplete block without a record. */

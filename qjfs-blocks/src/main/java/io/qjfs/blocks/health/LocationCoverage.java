@@ -38,7 +38,7 @@ public final class LocationCoverage {
   private volatile boolean hasMostLocations;
   private volatile boolean hasStoredLocations;
   private volatile boolean hasInitialReports;
-  private volatile StorageReach reach = new StorageReach(0, 0, 0, 0);
+  private volatile StorageCoverage storageCoverage = new StorageCoverage(0, 0, 0, 0);
   private volatile long confirmedResumeMillis;
 
   /** The last epoch of this server in which the nodes have had time to send delayed reports. */
@@ -100,8 +100,8 @@ public final class LocationCoverage {
   }
 
   /** Returns the value of the last {@link #updateState}. */
-  public StorageReach getReach() {
-    return reach;
+  public StorageCoverage getStorageCoverage() {
+    return storageCoverage;
   }
 
   /**
@@ -160,7 +160,8 @@ public final class LocationCoverage {
   /** The set of nodes is not persistent, so completeness is judged by the number of replicas. */
   public void updateState() {
     long requiredCount = requiredReplicaCount.getAsLong();
-    reach = StorageReach.measure(registry.getNodes(), requiredCount, clock.getTimeMillis());
+    storageCoverage =
+        StorageCoverage.measure(registry.getNodes(), requiredCount, clock.getTimeMillis());
     confirmResume();
     long replicaCount = 0;
     boolean hasUnreportedNode = false;

@@ -43,7 +43,7 @@ public final class UnhealthyBlockCounts {
   public record Share(long missingCount, long underReplicatedCount, long corruptCount) {}
 
   /** Counts of complete blocks. Not thread-safe. */
-  public static final class Tally {
+  public static final class ClassCounts {
     private long missingCount;
     private long underReplicatedCount;
     private long unreachableCount;
@@ -63,7 +63,7 @@ public final class UnhealthyBlockCounts {
       corruptCount += Integer.bitCount(flags & CORRUPT);
     }
 
-    private void addTally(Tally other) {
+    private void addCounts(ClassCounts other) {
       missingCount += other.missingCount;
       underReplicatedCount += other.underReplicatedCount;
       unreachableCount += other.unreachableCount;
@@ -85,7 +85,10 @@ public final class UnhealthyBlockCounts {
 
   /** The counts of a pass, and the registry's counters at its start. */
   private record Pass(
-      Tally tally, Tally groupTally, long declaredDeadCount, long declaredStaleCount) {}
+      ClassCounts blockCounts,
+      ClassCounts groupCounts,
+      long declaredDeadCount,
+      long declaredStaleCount) {}
 
   // Each of the first three flags means that some block has been in that condition.
   private static final int MISSING = 1;
@@ -101,7 +104,7 @@ public final class UnhealthyBlockCounts {
   /** The changes since the last finished pass began, and above them since the running one began. */
   private final AtomicInteger changeFlags = new AtomicInteger(ALL_FLAGS);
 
-  private volatile Pass finishedPass = new Pass(new Tally(), new Tally(), 0, 0);
+  private volatile Pass finishedPass = new Pass(new ClassCounts(), new ClassCounts(), 0, 0);
   private Pass runningPass = finishedPass;
 
   public UnhealthyBlockCounts(
@@ -142,7 +145,7 @@ public final class UnhealthyBlockCounts {
 
   /** Returns whether the last pass has a count that the return of a stale node would change. */
   public boolean hasUnreachableBlocks() {
-    return finishedPass.tally.unreachableCount > 0;
+    return finishedPass.blockCounts.unreachableCount > 0;
   }
 
   /** Returns the count of blocks whose live replicas are all on stale nodes. */
@@ -151,9 +154,9 @@ public final class UnhealthyBlockCounts {
     if (registry.getNodes().stream().allMatch(node -> node.isResponsive() || !node.isLive())) {
       return 0;
     }
-    return last.tally.unreachableCount > 0
+    return last.blockCounts.unreachableCount > 0
             || last.declaredStaleCount == registry.getDeclaredStaleCount()
-        ? last.tally.unreachableCount
+        ? last.blockCounts.unreachableCount
         : UNKNOWN_COUNT;
   }
 
@@ -161,8 +164,8 @@ public final class UnhealthyBlockCounts {
     changeFlags.updateAndGet(flags -> flags & ALL_FLAGS);
     runningPass =
         new Pass(
-            new Tally(),
-            new Tally(),
+            new ClassCounts(),
+            new ClassCounts(),
             registry.getDeclaredDeadCount(),
             registry.getDeclaredStaleCount());
   }
@@ -178,15 +181,15 @@ public final class UnhealthyBlockCounts {
     if (block.countUnits(block::isReadable) >= minCount
         && block.countUnits(each -> block.isReadable(each) && each.node.isResponsive())
             < minCount) {
-      runningPass.tally.unreachableCount++;
+      runningPass.blockCounts.unreachableCount++;
     }
   }
 
-  public void addTallies(Tally blocks, Tally groups) {
+  public void addCounts(ClassCounts blocks, ClassCounts groups) {
     setBits((blocks.getFlags() | groups.getFlags()) & getZeroCountFlags(finishedPass));
-    runningPass.tally.addTally(blocks);
-    runningPass.tally.addTally(groups);
-    runningPass.groupTally.addTally(groups);
+    runningPass.blockCounts.addCounts(blocks);
+    runningPass.blockCounts.addCounts(groups);
+    runningPass.groupCounts.addCounts(groups);
   }
 
   /** Call it once per pass for each block with a journaled deletion, whose row may look healthy. */
@@ -196,15 +199,15 @@ public final class UnhealthyBlockCounts {
 
   private void countFlags(BlockRecord block, int flags) {
     setBits(flags & getZeroCountFlags(finishedPass));
-    runningPass.tally.addFlags(flags);
-    runningPass.groupTally.addFlags(block.isGroup() ? flags : 0);
+    runningPass.blockCounts.addFlags(flags);
+    runningPass.groupCounts.addFlags(block.isGroup() ? flags : 0);
   }
 
   /** Returns whether the pass has counted a block. */
   public boolean finishPass() {
     finishedPass = runningPass;
     changeFlags.updateAndGet(flags -> flags >> RUNNING_PASS_SHIFT);
-    return runningPass.tally.getFlags() != 0;
+    return runningPass.blockCounts.getFlags() != 0;
   }
 
   /** Takes time proportional to the number of storage nodes. */
@@ -221,18 +224,18 @@ public final class UnhealthyBlockCounts {
     int unknownFlags = flags & getZeroCountFlags(pass);
     // A pass that began before the last death may have counted a fraction of the blocks.
     int hiddenFlags = unknownFlags | (predatesDeath ? MISSING | UNDER_REPLICATED : 0);
-    Tally tally = pass.tally;
-    Share total = tally.toShare(hiddenFlags);
+    ClassCounts blockCounts = pass.blockCounts;
+    Share total = blockCounts.toShare(hiddenFlags);
     return new Snapshot(
         total.missingCount,
         total.underReplicatedCount,
         total.corruptCount,
-        tally.getFlags() != 0 ? flags == 0 : unknownFlags == 0,
-        pass.groupTally.toShare(hiddenFlags));
+        blockCounts.getFlags() != 0 ? flags == 0 : unknownFlags == 0,
+        pass.groupCounts.toShare(hiddenFlags));
   }
 
   private static int getZeroCountFlags(Pass pass) {
-    return (MISSING | UNDER_REPLICATED | CORRUPT) & ~pass.tally.getFlags();
+    return (MISSING | UNDER_REPLICATED | CORRUPT) & ~pass.blockCounts.getFlags();
   }
 
   private static int classifyBlock(BlockRecord block) {

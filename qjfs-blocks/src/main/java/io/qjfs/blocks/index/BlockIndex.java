@@ -130,8 +130,8 @@ public final class BlockIndex implements AutoCloseable {
   }
 
   /** Returns the size of the records that reports have enlarged. */
-  public long getSurplusBytes() {
-    return records.getSurplusBytes();
+  public long getExcessBytes() {
+    return records.getExcessBytes();
   }
 
   public long getUsedBytes() {
@@ -374,7 +374,7 @@ public final class BlockIndex implements AutoCloseable {
       word = RecordFormat.encodeRecord(block, rowStamp, row);
       word =
           records.addRecord(
-              row, isSurplus(previous, block, word) ? word | RecordFormat.SURPLUS_FLAG : word);
+              row, isExcess(previous, block, word) ? word | RecordFormat.EXCESS_FLAG : word);
       lengthCode =
           RecordFormat.hasLength(word) ? row.extension : RowFormat.encodeLength(block.length);
     }
@@ -398,18 +398,16 @@ public final class BlockIndex implements AutoCloseable {
   }
 
   /** Returns whether excess or irregular replicas have enlarged the block's encoded record. */
-  private boolean isSurplus(BlockRecord previous, BlockRecord block, long word) {
+  private boolean isExcess(BlockRecord previous, BlockRecord block, long word) {
     Row row = block.row;
     boolean hasExcess =
         block.getReplicaCount() > Math.max(block.replication, BlockRecord.INLINE_REPLICA_COUNT);
-    boolean wasSurplus =
-        RecordFormat.hasRecord(row.word) && (row.word & RecordFormat.SURPLUS_FLAG) != 0;
+    boolean wasExcess =
+        RecordFormat.hasRecord(row.word) && (row.word & RecordFormat.EXCESS_FLAG) != 0;
     // Lowering the replication leaves excess replicas in memory that was admitted for an edit.
     return block.isComplete()
         && (hasExcess || (RecordFormat.isDetailed(word) && !RecordFormat.isCompactGroup(word)))
-        && (wasSurplus
-            || !previous.isComplete()
-            || row.recordSize > records.getSizeBytes(row.word));
+        && (wasExcess || !previous.isComplete() || row.recordSize > records.getSizeBytes(row.word));
   }
 
   /** Returns whether storing a locked block would need more memory than it has. */

@@ -262,7 +262,7 @@ public final class IndexScanner {
       if (!isCounting) {
         continue;
       }
-      counts.addTallies(worker.tally, worker.groupTally);
+      counts.addCounts(worker.blockCounts, worker.groupCounts);
       needsAnotherPass |= worker.hasSkippedRepair && activeEpoch.get() != null;
       needsAnotherPass |= !worker.excessIds.isEmpty();
       if (worker.hasUnderReplicatedBlock) {

@@ -77,8 +77,8 @@ final class ScanWorker {
   final LongArrayList drainIds = new LongArrayList();
   final LongArrayList excessIds = new LongArrayList();
 
-  final UnhealthyBlockCounts.Tally tally = new UnhealthyBlockCounts.Tally();
-  final UnhealthyBlockCounts.Tally groupTally = new UnhealthyBlockCounts.Tally();
+  final UnhealthyBlockCounts.ClassCounts blockCounts = new UnhealthyBlockCounts.ClassCounts();
+  final UnhealthyBlockCounts.ClassCounts groupCounts = new UnhealthyBlockCounts.ClassCounts();
 
   /** Whether a block that needs a command was not selected. */
   boolean hasSkippedRepair;
@@ -192,7 +192,7 @@ final class ScanWorker {
       int replication = (state >>> REPLICATION_SHIFT) & FIELD_MASK;
       int responsiveCount = (state >>> RESPONSIVE_SHIFT) & FIELD_MASK;
       if (histogram[state] > 0 && replication > 0) {
-        tally.addBlocks(histogram[state], replication, 1, presentCount, responsiveCount);
+        blockCounts.addBlocks(histogram[state], replication, 1, presentCount, responsiveCount);
         hasUnderReplicatedBlock |= presentCount < replication;
         hasSkippedRepair |= presentCount < replication && presentCount > 0;
       }
@@ -261,7 +261,7 @@ final class ScanWorker {
       uncountedIds.addLong(current.blockId);
       return;
     }
-    (current.isCompactGroup() ? groupTally : tally)
+    (current.isCompactGroup() ? groupCounts : blockCounts)
         .addBlocks(1, replication, minCount, presentCount, getCount(sum, RESPONSIVE));
     hasUnderReplicatedBlock |= inServiceCount < replication;
     boolean mayNeedCopy =

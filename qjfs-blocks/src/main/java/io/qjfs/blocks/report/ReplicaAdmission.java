@@ -11,18 +11,18 @@ import io.qjfs.blocks.wire.ReplicaState;
  * length or state. A valid replica that its block needs is always admitted. Thread-safe.
  */
 final class ReplicaAdmission {
-  /** The surplus may grow by one byte for this many blocks. */
-  private static final int BLOCKS_PER_SURPLUS_BYTE = 4;
+  /** The excess may grow by one byte for this many blocks. */
+  private static final int BLOCKS_PER_EXCESS_BYTE = 4;
 
   /** Former pipeline members that a block under construction keeps beyond twice its replication. */
   private static final int MAX_FORMER_TARGETS = 16;
 
   private final BlockIndex index;
-  private final long minSurplusBytes;
+  private final long minExcessBytes;
 
-  ReplicaAdmission(BlockIndex index, long minSurplusBytes) {
+  ReplicaAdmission(BlockIndex index, long minExcessBytes) {
     this.index = index;
-    this.minSurplusBytes = minSurplusBytes;
+    this.minExcessBytes = minExcessBytes;
   }
 
   /** Returns whether a locked block may be stored with {@code replica}, which a report has set. */
@@ -36,13 +36,13 @@ final class ReplicaAdmission {
           || block.countReplicas(other -> block.isValid(other) == block.isValid(replica))
               <= 2 * block.replication + MAX_FORMER_TARGETS;
     }
-    return hasSurplusCapacity() || isNeeded(block, replica) || !index.needsLargerRecord(block);
+    return hasExcessCapacity() || isNeeded(block, replica) || !index.needsLargerRecord(block);
   }
 
-  private boolean hasSurplusCapacity() {
-    long bytesAboveMinimum = index.getSurplusBytes() - minSurplusBytes;
+  private boolean hasExcessCapacity() {
+    long bytesAboveMinimum = index.getExcessBytes() - minExcessBytes;
     return bytesAboveMinimum < 0
-        || bytesAboveMinimum < index.getBlockCount() / BLOCKS_PER_SURPLUS_BYTE;
+        || bytesAboveMinimum < index.getBlockCount() / BLOCKS_PER_EXCESS_BYTE;
   }
 
   private static boolean isNeeded(BlockRecord block, Replica replica) {

@@ -69,7 +69,7 @@ public final class ReplicaUpdater {
     this.scans = scans;
     this.reportedIds = reportedIds;
     this.isActive = isActive;
-    admission = new ReplicaAdmission(index, options.minSurplusBytes());
+    admission = new ReplicaAdmission(index, options.minExcessBytes());
   }
 
   /** {@code listener} receives each locked block of which a node has just deleted a replica. */

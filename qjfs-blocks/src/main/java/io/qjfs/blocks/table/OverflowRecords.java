@@ -23,7 +23,7 @@ public final class OverflowRecords implements AutoCloseable {
 
   private final RecordAllocator allocator;
   private final AtomicLongArray versions = new AtomicLongArray(VERSION_COUNT);
-  private final AtomicLong surplusBytes = new AtomicLong();
+  private final AtomicLong excessBytes = new AtomicLong();
 
   public OverflowRecords(RegionSource regions) {
     allocator = new RecordAllocator(regions);
@@ -41,8 +41,8 @@ public final class OverflowRecords implements AutoCloseable {
   /** Keeps the retained record of a row. */
   public void markRecord(long blockId, long word) {
     allocator.markRecord(getShard(blockId), RecordFormat.getHandle(word));
-    if ((word & RecordFormat.SURPLUS_FLAG) != 0) {
-      surplusBytes.addAndGet(getSizeBytes(word));
+    if ((word & RecordFormat.EXCESS_FLAG) != 0) {
+      excessBytes.addAndGet(getSizeBytes(word));
     }
   }
 
@@ -50,9 +50,9 @@ public final class OverflowRecords implements AutoCloseable {
     return allocator.getUsedBytes();
   }
 
-  /** Returns the size of the records with {@link RecordFormat#SURPLUS_FLAG}. */
-  public long getSurplusBytes() {
-    return surplusBytes.get();
+  /** Returns the size of the records with {@link RecordFormat#EXCESS_FLAG}. */
+  public long getExcessBytes() {
+    return excessBytes.get();
   }
 
   /** Returns a value that changes before any record of the block is freed. */
@@ -92,8 +92,8 @@ public final class OverflowRecords implements AutoCloseable {
   public long addRecord(Row row, long word) {
     long handle = allocator.allocateRecord(getShard(row.blockId), row.recordSize);
     NativeMemory.putBytes(allocator.getAddress(handle), row.recordBytes, 0, row.recordSize);
-    if ((word & RecordFormat.SURPLUS_FLAG) != 0) {
-      surplusBytes.addAndGet(row.recordSize);
+    if ((word & RecordFormat.EXCESS_FLAG) != 0) {
+      excessBytes.addAndGet(row.recordSize);
     }
     return word | handle;
   }
@@ -103,8 +103,8 @@ public final class OverflowRecords implements AutoCloseable {
     if (!RecordFormat.hasRecord(row.word)) {
       return;
     }
-    if ((row.word & RecordFormat.SURPLUS_FLAG) != 0) {
-      surplusBytes.addAndGet(-getSizeBytes(row.word));
+    if ((row.word & RecordFormat.EXCESS_FLAG) != 0) {
+      excessBytes.addAndGet(-getSizeBytes(row.word));
     }
     versions.incrementAndGet((int) row.blockId & (VERSION_COUNT - 1));
     allocator.freeRecord(getShard(row.blockId), RecordFormat.getHandle(row.word));

@@ -179,7 +179,7 @@ class BalancingTest {
     return nodes.stream().mapToInt(node -> node.replicas.size()).sum();
   }
 
-  private int getSurplus(TestNode node) {
+  private int getImbalance(TestNode node) {
     return node.replicas.size() - countReplicas() / nodes.size();
   }
 
@@ -188,7 +188,7 @@ class BalancingTest {
     int replicaCount = countReplicas();
     movedBlockIds.clear();
     for (int iteration = 0, idleCount = 0; idleCount < MAX_IDLE_ITERATIONS; iteration++) {
-      if (nodes.stream().allMatch(node -> Math.abs(getSurplus(node)) <= thresholdBlocks)) {
+      if (nodes.stream().allMatch(node -> Math.abs(getImbalance(node)) <= thresholdBlocks)) {
         return true;
       }
       moves.clear();
@@ -217,14 +217,14 @@ class BalancingTest {
   /** Pairs nodes within a rack first, then any, until each node's quota is used. */
   private void runIteration(int thresholdBlocks) throws RemoteError {
     Collections.shuffle(nodes, random);
-    Map<TestNode, Integer> surpluses = nodes.stream().collect(toMap(n -> n, this::getSurplus));
-    Map<TestNode, Integer> quotas = new HashMap<>(surpluses);
-    quotas.replaceAll((_, surplus) -> Math.min(Math.abs(surplus), MAX_BLOCKS_PER_ITERATION));
+    Map<TestNode, Integer> imbalances = nodes.stream().collect(toMap(n -> n, this::getImbalance));
+    Map<TestNode, Integer> quotas = new HashMap<>(imbalances);
+    quotas.replaceAll((_, imbalance) -> Math.min(Math.abs(imbalance), MAX_BLOCKS_PER_ITERATION));
     for (boolean needsSameRack : new boolean[] {true, false}) {
-      for (TestNode source : nodes.stream().filter(node -> surpluses.get(node) > 0).toList()) {
-        for (TestNode target : nodes.stream().filter(node -> surpluses.get(node) < 0).toList()) {
+      for (TestNode source : nodes.stream().filter(node -> imbalances.get(node) > 0).toList()) {
+        for (TestNode target : nodes.stream().filter(node -> imbalances.get(node) < 0).toList()) {
           if ((!needsSameRack || getRack(source).equals(getRack(target)))
-              && Math.max(surpluses.get(source), -surpluses.get(target)) > thresholdBlocks) {
+              && Math.max(imbalances.get(source), -imbalances.get(target)) > thresholdBlocks) {
             int count = Math.min(quotas.get(source), quotas.get(target));
             moveBlocks(source, target, count);
             quotas.merge(source, -count, Integer::sum);

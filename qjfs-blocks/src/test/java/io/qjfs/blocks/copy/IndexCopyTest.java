@@ -69,12 +69,12 @@ class IndexCopyTest {
         .isTrue();
     assertThat(receiver.manager.chooseTargets(3, 1, TestServer.LOOPBACK, new long[0], new long[0]))
         .hasSize(3);
-    assertThat(receiver.manager.getStorageReach().reportedNodeCount()).isZero();
+    assertThat(receiver.manager.getStorageCoverage().reportedNodeCount()).isZero();
 
     assertThat(collectCommands(firstNode)).isEmpty();
     receiver.sendIncrementalReport(secondNode, secondNode.storeReplica(BLOCK));
     receiver.advanceSeconds(1);
-    assertThat(receiver.manager.getStorageReach().reportedNodeCount()).isEqualTo(2);
+    assertThat(receiver.manager.getStorageCoverage().reportedNodeCount()).isEqualTo(2);
   }
 
   @Test
@@ -86,7 +86,7 @@ class IndexCopyTest {
           nodes.stream().filter(node -> !collectCommands(node).isEmpty()).toList();
       askedNodes.forEach(receiver::registerNode);
       receiver.advanceSeconds(3);
-      assertThat(receiver.manager.getStorageReach().reportedNodeCount()).isEqualTo(nodes.size());
+      assertThat(receiver.manager.getStorageCoverage().reportedNodeCount()).isEqualTo(nodes.size());
       askedNodes.forEach(receiver::sendFullReport);
       requestCounts.add(askedNodes.size());
     }

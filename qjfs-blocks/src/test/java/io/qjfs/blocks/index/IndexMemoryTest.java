@@ -26,11 +26,11 @@ class IndexMemoryTest {
   /** One partly used page per shard, and the cached empty pages. */
   private static final long PAGE_SLACK_BYTES = 33L * RecordAllocator.PAGE_BYTES;
 
-  private static final int SURPLUS_BYTES = 10_000;
+  private static final int EXCESS_BYTES = 10_000;
 
   @AutoClose
   private final TestServer server =
-      new TestServer(options -> options.setMinSurplusBytes(SURPLUS_BYTES));
+      new TestServer(options -> options.setMinExcessBytes(EXCESS_BYTES));
 
   private final BlockIndex index = server.index;
 
@@ -172,7 +172,7 @@ class IndexMemoryTest {
     "1001,99999999999999,FINALIZED",
     "1001,1000,UNFINALIZED"
   })
-  void boundsSurplusReplicasAndStillAdmitsNeededOnes(long stamp, long length, ReplicaState state) {
+  void boundsExcessReplicasAndStillAdmitsNeededOnes(long stamp, long length, ReplicaState state) {
     int blockCount = 5000;
     server.finishEmptyLoad();
     List<TestNode> nodes = TestNode.createNodes(40, 4);
@@ -185,7 +185,7 @@ class IndexMemoryTest {
       nodes.subList(37, 40).forEach(node -> node.storeReplica(blockId));
     }
     server.joinNodes(nodes);
-    assertThat(index.getSurplusBytes()).isBetween((long) SURPLUS_BYTES, 2L * SURPLUS_BYTES);
+    assertThat(index.getExcessBytes()).isBetween((long) EXCESS_BYTES, 2L * EXCESS_BYTES);
     assertThat(server.manager.getStatistics().replicaCount()).isLessThan(4L * blockCount);
     for (int i = 0; i < blockCount; i++) {
       assertThat(server.manager.getReplicaNodeKeys(BlockIds.FIRST_ID + i)).hasSizeGreaterThan(2);
@@ -193,26 +193,26 @@ class IndexMemoryTest {
     }
     assertThat(server.registry.getNodes().get(20).getReports().isReportRequired()).isTrue();
     server.manager.runMaintenance();
-    assertThat(index.getSurplusBytes()).isZero();
+    assertThat(index.getExcessBytes()).isZero();
   }
 
   @Test
-  void offersNoReplicaThatIsReportedInvalidBeyondSurplusLimit() {
+  void offersNoReplicaThatIsReportedInvalidBeyondExcessLimit() {
     server.finishEmptyLoad();
     TestNode node = new TestNode(0, 0);
-    for (int i = 0; i < SURPLUS_BYTES; i++) {
+    for (int i = 0; i < EXCESS_BYTES; i++) {
       server.addCompleteBlock(node.storeReplica(BlockIds.FIRST_ID + i).blockId(), 3);
     }
     server.joinNodes(List.of(node));
     node.replicas.replaceAll(
         (blockId, _) -> new StoredReplica(blockId, 1001, 7, ReplicaState.FINALIZED));
     server.sendIncrementalReport(node, node.replicas.values().toArray(StoredReplica[]::new));
-    assertThat(server.manager.getStatistics().replicaCount()).isLessThan(SURPLUS_BYTES / 10);
+    assertThat(server.manager.getStatistics().replicaCount()).isLessThan(EXCESS_BYTES / 10);
     assertThat(node.replicas.keySet()).allMatch(server.manager::isMissing);
   }
 
   @Test
-  void countsNoSurplusForLoweredReplication() {
+  void countsNoExcessForLoweredReplication() {
     server.finishEmptyLoad();
     List<TestNode> nodes = TestNode.createNodes(10, 2);
     nodes.forEach(node -> node.storeReplica(BlockIds.FIRST_ID));
@@ -220,7 +220,7 @@ class IndexMemoryTest {
     server.joinNodes(nodes);
     server.completeBlock(BlockIds.FIRST_ID, 2);
     assertThat(server.manager.getReplicaNodeKeys(BlockIds.FIRST_ID)).hasSize(10);
-    assertThat(index.getSurplusBytes()).isZero();
+    assertThat(index.getExcessBytes()).isZero();
   }
 
   @Test

@@ -206,7 +206,7 @@ class IndexModelTest {
       }
       assertEqualContent(model);
     }
-    assertThat(index.getSurplusBytes()).isZero();
+    assertThat(index.getExcessBytes()).isZero();
     assertThat(index.getRecords().getUsedBytes()).isLessThan(17L * RecordAllocator.PAGE_BYTES);
     for (StorageNode node : registry.getNodes()) {
       assertThat(node.getEntryCount()).isZero();

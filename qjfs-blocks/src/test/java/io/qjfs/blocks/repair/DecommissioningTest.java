@@ -243,7 +243,7 @@ class DecommissioningTest {
   @Test
   void admitsTheCopyOfAnExcludedReplicaWithoutMemoryForExcessOnes() {
     server.close();
-    server = new TestServer(options -> options.setMinSurplusBytes(0)).finishEmptyLoad();
+    server = new TestServer(options -> options.setMinExcessBytes(0)).finishEmptyLoad();
     addBlock(3, 0, 1, 2);
     excludeNode(excluded, NodeRoster.NO_END);
     runNodes(60);

@@ -64,7 +64,7 @@ class GroupRepairTest {
     cluster.runSeconds(30);
     cluster.groups.forEach(cluster::assertHealthy);
     assertAllSurvive(TestNode::getRack);
-    assertThat(server.index.getSurplusBytes()).isZero();
+    assertThat(server.index.getExcessBytes()).isZero();
   }
 
   @Test

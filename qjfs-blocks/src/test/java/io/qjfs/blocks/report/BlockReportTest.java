@@ -197,14 +197,14 @@ class BlockReportTest {
     server.workers = tasks::add;
     server.sendCall("blockReport", node.buildFullReport(0));
     server.advanceSeconds(10);
-    assertThat(server.manager.getStorageReach().reachableNodeCount()).isOne();
+    assertThat(server.manager.getStorageCoverage().reachableNodeCount()).isOne();
     while (!tasks.isEmpty()) {
       tasks.remove().run();
     }
     server.advanceSeconds(1);
-    assertThat(server.manager.getStorageReach().reachableNodeCount()).isOne();
+    assertThat(server.manager.getStorageCoverage().reachableNodeCount()).isOne();
     server.advanceSeconds(1);
-    assertThat(server.manager.getStorageReach().reachableNodeCount()).isZero();
+    assertThat(server.manager.getStorageCoverage().reachableNodeCount()).isZero();
   }
 
   @Test

@@ -75,7 +75,7 @@ class GroupReportTest {
     cluster.runSeconds(10);
     cluster.groups.forEach(cluster::assertHealthy);
     assertThat(server.manager.getStatistics().underReplicatedBlockCount()).isZero();
-    assertThat(server.index.getSurplusBytes()).isZero();
+    assertThat(server.index.getExcessBytes()).isZero();
   }
 
   @ParameterizedTest

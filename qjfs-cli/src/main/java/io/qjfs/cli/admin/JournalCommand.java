@@ -95,11 +95,11 @@ final class JournalCommand {
     try (var progress = new ProgressReporter("Checking the servers")) {
       String activeId = waitForPreconditions(session, change, minMemberCount);
       while (true) {
-        String obstacle;
+        String waitReason;
         try {
           AdminApi.MemberReply reply = requestStep(session, activeId, change);
-          obstacle = reply.obstacle();
-          if (obstacle == null) {
+          waitReason = reply.waitReason();
+          if (waitReason == null) {
             options.output.printResult(reply, describeMembers(reply.memberIds()));
             return;
           }
@@ -108,13 +108,13 @@ final class JournalCommand {
               && refusal.getStatusCode() == AdminException.CONFLICT) {
             throw e;
           }
-          obstacle = Failures.describeFailure(e);
+          waitReason = Failures.describeFailure(e);
           activeId = session.collectReport().readiness().activeId();
         }
         if (System.nanoTime() - deadlineNanos >= 0) {
-          throw new IOException("The change is unfinished; repeat the command: " + obstacle);
+          throw new IOException("The change is unfinished; repeat the command: " + waitReason);
         }
-        progress.setMessage("Waiting: " + obstacle);
+        progress.setMessage("Waiting: " + waitReason);
         Thread.sleep(POLL_INTERVAL);
       }
     }

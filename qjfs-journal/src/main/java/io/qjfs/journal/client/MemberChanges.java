@@ -118,10 +118,10 @@ final class MemberChanges {
       return null;
     }
     var target = Membership.createConfigured(targetIds);
-    String obstacle = findObstacle(target, checkpoint);
-    if (obstacle != null) {
+    String waitReason = findWaitReason(target, checkpoint);
+    if (waitReason != null) {
       checkRound = 0;
-      return obstacle;
+      return waitReason;
     }
     if (!pollMajority(target)) {
       return "no majority of %s votes and keeps up".formatted(targetIds);
@@ -150,10 +150,10 @@ final class MemberChanges {
         && stream.getVotedTxid() >= listTxid;
   }
 
-  private @Nullable String findObstacle(Membership target, StoredCheckpoint checkpoint) {
-    String learnerObstacle = learnerId == null ? null : findLearnerObstacle(learnerId);
-    if (learnerObstacle != null) {
-      return learnerObstacle;
+  private @Nullable String findWaitReason(Membership target, StoredCheckpoint checkpoint) {
+    String learnerWaitReason = learnerId == null ? null : findLearnerWaitReason(learnerId);
+    if (learnerWaitReason != null) {
+      return learnerWaitReason;
     }
     long purgedTxid = log.getPurgedTxid();
     for (ServerStream stream : streams) {
@@ -170,7 +170,7 @@ final class MemberChanges {
         : "a majority of %s has not yet confirmed a checkpoint".formatted(target.memberIds());
   }
 
-  private @Nullable String findLearnerObstacle(String serverId) {
+  private @Nullable String findLearnerWaitReason(String serverId) {
     ServerLink link = links.findLink(serverId);
     if (link == null) {
       return links.describeAbsence(serverId);

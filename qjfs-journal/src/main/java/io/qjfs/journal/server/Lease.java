@@ -82,7 +82,7 @@ final class Lease {
       return clock.hasElapsed(renewedNanos, timeoutNanos);
     }
     // If nobody is heard, the fault may be in the network or on this machine.
-    if (peers.stream().anyMatch(peer -> !peer.clientId.equals(holderId) && isHeard(peer))) {
+    if (peers.stream().anyMatch(peer -> !peer.clientId.equals(holderId) && hasContact(peer))) {
       machineSilenceNanos += elapsedNanos;
     }
     return machineSilenceNanos >= getMachineTimeoutNanos()
@@ -94,7 +94,7 @@ final class Lease {
     return writer.lastMachineHeartbeatNanos >= writer.lastMessageNanos - timeoutNanos / 4;
   }
 
-  private boolean isHeard(Peer peer) {
+  private boolean hasContact(Peer peer) {
     return !clock.hasElapsed(
         Math.max(peer.lastMessageNanos, peer.lastMachineHeartbeatNanos),
         options.getHeartbeatNanos() + 2 * options.getTickNanos());

@@ -61,7 +61,7 @@ public abstract class PathChange extends GuardedChange {
   }
 
   @Override
-  public void prepare(CallContext context) throws NotReadyException {
+  public void prepareChange(CallContext context) throws NotReadyException {
     lookup.prepareParent(context);
   }
 

@@ -25,7 +25,8 @@ import org.jspecify.annotations.Nullable;
  * Resolves one path for one caller, and checks permissions on the result. Not thread-safe.
  *
  * <p>The <em>ancestor</em> is the deepest existing directory above the last name. After {@link
- * #prepare} on an event loop, the sequencer continues from that directory unless the path changed.
+ * #prepareLookup} on an event loop, the sequencer continues from that directory unless the path
+ * changed.
  */
 public final class PathLookup {
   /** Bounds the heap that a queued change retains. It covers the prefix of a {@link PathHint}. */
@@ -90,7 +91,7 @@ public final class PathLookup {
   }
 
   /** Like {@link #prepareParent}. Returns the inode in the committed view, or null. */
-  public @Nullable Inode prepare(CallContext context) {
+  public @Nullable Inode prepareLookup(CallContext context) {
     prepareParent(context);
     Inode inode = resolveLastName(context.getView(), context.inode);
     return traversalError == null ? inode : null;
@@ -110,7 +111,9 @@ public final class PathLookup {
     }
   }
 
-  /** Adds the first directory that {@link #resolvePath} will search after {@link #prepare}. */
+  /**
+   * Adds the first directory that {@link #resolvePath} will search after {@link #prepareLookup}.
+   */
   public void addPrefetchHint(NamespacePrefetcher prefetcher) {
     if (validLastName != null) {
       prefetcher.addEntry(getAncestor(), validLastName, 0, validLastName.length);

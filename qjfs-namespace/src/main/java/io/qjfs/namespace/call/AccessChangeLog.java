@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Ring buffer of the directories in which a planned edit may have revoked the access that a {@code
- * SubtreeAccessCheck} found. Removals revoke none, and surplus entries are harmless. The sequencer
+ * SubtreeAccessCheck} found. Removals revoke none, and excess entries are harmless. The sequencer
  * writes; any thread reads.
  */
 public final class AccessChangeLog {

@@ -13,7 +13,7 @@ public interface Change {
    * Does the work that need not run on the sequencer, with the committed view. It reports no
    * errors: {@link #plan} does, so that they are journaled. Background changes need no such call.
    */
-  default void prepare(CallContext context) throws NotReadyException {}
+  default void prepareChange(CallContext context) throws NotReadyException {}
 
   /** Names what {@link #plan} will read, so that the cache misses of a group of changes overlap. */
   default void addPrefetchHints(NamespacePrefetcher prefetcher) {}

@@ -31,8 +31,8 @@ final class DeleteChange extends PathChange {
   }
 
   @Override
-  public void prepare(CallContext context) throws NotReadyException {
-    preparedCheck = subtreeChecker.prepareRemoval(context, lookup, lookup.prepare(context));
+  public void prepareChange(CallContext context) throws NotReadyException {
+    preparedCheck = subtreeChecker.prepareRemoval(context, lookup, lookup.prepareLookup(context));
   }
 
   @Override

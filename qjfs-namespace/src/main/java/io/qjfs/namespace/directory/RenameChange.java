@@ -70,7 +70,7 @@ abstract class RenameChange extends PathChange {
     destination.prepareParent(context);
     PathName path = destination.getPath();
     if (isRemoval || TrashEmptier.isInTrash(path) || TrashEmptier.isAboveTrash(path)) {
-      Inode source = lookup.prepare(context);
+      Inode source = lookup.prepareLookup(context);
       if (source != null && (isRemoval || entersTrash(context, source, destination))) {
         preparedCheck = subtreeChecker.prepareRemoval(context, lookup, source);
       }
@@ -118,7 +118,7 @@ abstract class RenameChange extends PathChange {
     }
 
     @Override
-    public void prepare(CallContext context) throws NotReadyException {
+    public void prepareChange(CallContext context) throws NotReadyException {
       preparePaths(context, false);
     }
 
@@ -172,7 +172,7 @@ abstract class RenameChange extends PathChange {
     }
 
     @Override
-    public void prepare(CallContext context) throws NotReadyException {
+    public void prepareChange(CallContext context) throws NotReadyException {
       preparePaths(context, movesToTrash);
     }
 

@@ -61,8 +61,8 @@ final class AddBlockChange extends BlockCommitChange {
   }
 
   @Override
-  public void prepare(CallContext context) throws NotReadyException {
-    super.prepare(context);
+  public void prepareChange(CallContext context) throws NotReadyException {
+    super.prepareChange(context);
     boolean hasAllTargets;
     try {
       Inode file = leasedFile.findInode(context);

@@ -66,8 +66,8 @@ final class AppendChange extends PathChange {
   }
 
   @Override
-  public void prepare(CallContext context) throws NotReadyException {
-    Inode file = lookup.prepare(context);
+  public void prepareChange(CallContext context) throws NotReadyException {
+    Inode file = lookup.prepareLookup(context);
     if (file != null && reopensLastBlock(file)) {
       context.waitUntil(blocks.hasInitialReports());
       if (!file.isOpen()) {

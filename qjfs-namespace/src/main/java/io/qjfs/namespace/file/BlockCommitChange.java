@@ -44,7 +44,7 @@ abstract class BlockCommitChange extends LeasedFileChange {
   }
 
   @Override
-  public void prepare(CallContext context) throws NotReadyException {
+  public void prepareChange(CallContext context) throws NotReadyException {
     isPoolValid = finishedBlock == null || finishedBlock.isInPool(blocks);
   }
 

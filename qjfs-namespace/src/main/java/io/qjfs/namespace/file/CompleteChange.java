@@ -40,8 +40,8 @@ final class CompleteChange extends BlockCommitChange {
   }
 
   @Override
-  public void prepare(CallContext context) throws NotReadyException {
-    super.prepare(context);
+  public void prepareChange(CallContext context) throws NotReadyException {
+    super.prepareChange(context);
     Inode file;
     try {
       file = leasedFile.getFile(context);

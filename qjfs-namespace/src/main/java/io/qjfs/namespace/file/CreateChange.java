@@ -100,7 +100,7 @@ final class CreateChange extends PathChange {
   }
 
   @Override
-  public void prepare(CallContext context) {
+  public void prepareChange(CallContext context) {
     lookup.prepareParent(context);
     template = null;
     if (lookup.getDepth() > 0 && policyName.isEmpty() && !StripeLayout.isStriped(replication)) {
@@ -209,7 +209,7 @@ final class CreateChange extends PathChange {
     return encodeOutcome(inodeId, timeMillis, fileTemplate.outcomeSuffix());
   }
 
-  /** Reuses the template from {@link #prepare}, unless the parent changed since. */
+  /** Reuses the template from {@link #prepareChange}, unless the parent changed since. */
   private FileTemplate getTemplate(Inheritance inheritance, @Nullable StripeLayout layout) {
     if (template == null || !lookup.hasValidLastName()) {
       var key =
@@ -268,7 +268,7 @@ final class CreateChange extends PathChange {
         reply, timeMillis, timeMillis, layout == null ? replication : 1, blockSize);
     StatusWriter.writeIdentity(reply, inodeId, 0, permission, /* isSnapshottable= */ false);
     if (layout != null) {
-      NamespaceView view = namespace.begin();
+      NamespaceView view = namespace.beginRead();
       try {
         Policies.writePolicy(view, reply, HdfsFileStatusProto.ECPOLICY_FIELD_NUMBER, layout);
       } finally {

@@ -34,7 +34,7 @@ final class FsyncChange extends LeasedFileChange {
   }
 
   @Override
-  public void prepare(CallContext context) throws NotReadyException {
+  public void prepareChange(CallContext context) throws NotReadyException {
     Inode file;
     try {
       file = leasedFile.getFile(context);

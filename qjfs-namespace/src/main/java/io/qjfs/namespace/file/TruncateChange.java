@@ -60,8 +60,8 @@ final class TruncateChange extends PathChange {
   }
 
   @Override
-  public void prepare(CallContext context) throws NotReadyException {
-    Inode file = lookup.prepare(context);
+  public void prepareChange(CallContext context) throws NotReadyException {
+    Inode file = lookup.prepareLookup(context);
     if (file != null && file.getAttributes().isStriped()) {
       return;
     }

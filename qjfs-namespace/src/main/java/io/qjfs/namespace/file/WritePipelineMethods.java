@@ -242,7 +242,7 @@ public final class WritePipelineMethods {
     var clientName = request.getClientNameBytes();
     return new LastBlockChange(blocks, request.getOldBlock()) {
       @Override
-      public void prepare(CallContext context) throws NotReadyException {
+      public void prepareChange(CallContext context) throws NotReadyException {
         // After a restart, storage nodes are still registering.
         context.waitUntil(
             blocks.hasInitialReports()

@@ -30,7 +30,7 @@ public record BlockedRecovery(String path, long blockId, long journaledLength, S
       NamespaceReader reader, BlockRecoveries recoveries, String path) throws AdminException {
     List<BlockedRecovery> result = new ArrayList<>();
     Map<Integer, String> directoryPaths = new HashMap<>();
-    NamespaceView view = reader.begin();
+    NamespaceView view = reader.beginRead();
     try {
       Inode root = new Inode();
       String rootPath = resolvePath(view, path, root);

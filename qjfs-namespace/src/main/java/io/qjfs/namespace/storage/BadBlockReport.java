@@ -38,7 +38,7 @@ public record BadBlockReport(BlockService blocks, Caller caller, List<ReplicaExc
   }
 
   @Override
-  public void prepare(CallContext context) {
+  public void prepareChange(CallContext context) {
     for (ReplicaExclusion replica : replicas) {
       if (context.isSuperuser(caller)) {
         blocks.reportBadReplica(replica.blockId(), replica.generationStamp(), replica.nodeKey());

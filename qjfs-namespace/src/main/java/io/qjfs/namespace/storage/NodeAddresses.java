@@ -65,7 +65,7 @@ public record NodeAddresses(NamespaceView view) implements StoredAddresses {
   }
 
   public static byte @Nullable [] readAddress(NamespaceReader reader, long nodeKey) {
-    NamespaceView view = reader.begin();
+    NamespaceView view = reader.beginRead();
     try {
       return findAddress(view, nodeKey);
     } finally {

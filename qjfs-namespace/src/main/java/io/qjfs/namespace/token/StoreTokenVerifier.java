@@ -54,7 +54,7 @@ public final class StoreTokenVerifier implements TokenVerifier {
   }
 
   private synchronized VerifiedToken findValidToken(byte[] identifier) throws RemoteError {
-    NamespaceView view = reader.begin();
+    NamespaceView view = reader.beginRead();
     try {
       StoredToken token = StoredToken.findToken(view, identifier);
       token.checkNotExpired(clock.millis());

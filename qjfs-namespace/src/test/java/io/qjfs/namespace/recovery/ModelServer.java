@@ -84,7 +84,7 @@ final class ModelServer implements AutoCloseable {
     while (appliedCount < journal.size()) {
       store.apply(journal.get(appliedCount++));
       store.sealVersion(appliedCount);
-      store.publish(appliedCount);
+      store.publishVersion(appliedCount);
     }
   }
 
@@ -103,7 +103,8 @@ final class ModelServer implements AutoCloseable {
 
   void runBackgroundChanges(long elapsedMillis) {
     List<Change> changes =
-        methods.collectBackgroundChanges(context.reset(reader.begin(), false), elapsedMillis, 0);
+        methods.collectBackgroundChanges(
+            context.reset(reader.beginRead(), false), elapsedMillis, 0);
     reader.end();
     try {
       for (Change change : changes) {
@@ -186,7 +187,7 @@ final class ModelServer implements AutoCloseable {
     ClientMethod method = methods.find(Protocols.CLIENT, name);
     ByteBuf reply = Unpooled.buffer();
     Change change;
-    context.reset(reader.begin(), isWaitingAllowed);
+    context.reset(reader.beginRead(), isWaitingAllowed);
     try {
       if (method instanceof ReadMethod read) {
         if (!isActive) {
@@ -196,7 +197,7 @@ final class ModelServer implements AutoCloseable {
         return parser.parseFrom(ByteBufUtil.getBytes(reply));
       }
       change = ((ChangeMethod) method).parse(ROOT, request);
-      change.prepare(context);
+      change.prepareChange(context);
     } finally {
       reader.end();
     }

@@ -262,6 +262,6 @@ public final class SnapshotBenchmark {
 
   private void commitVersion() {
     store.sealVersion(editCount);
-    store.publish(editCount);
+    store.publishVersion(editCount);
   }
 }

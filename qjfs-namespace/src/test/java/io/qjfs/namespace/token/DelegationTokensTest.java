@@ -79,7 +79,7 @@ class DelegationTokensTest {
     long txid = store.getPublishedTxid() + 1;
     store.apply(edit.getPrimitives());
     store.sealVersion(txid);
-    store.publish(txid);
+    store.publishVersion(txid);
     return outcome;
   }
 

@@ -15,8 +15,8 @@ interface AddressDevice {
   void announceAddress(String address) throws IOException;
 
   /** Makes the client send a segment, which a machine without the connection answers by a reset. */
-  void tickleConnection(ClientConnection connection);
+  void tickleConnection(TcpConnection connection);
 
   /** Returns this machine's client connections to any service address. */
-  List<ClientConnection> listConnections() throws IOException;
+  List<TcpConnection> listConnections() throws IOException;
 }

@@ -42,13 +42,13 @@ final class AddressPolicy {
 
   private volatile long contactNanos;
   private long rotationNanos;
-  private Set<ClientConnection> connections = new HashSet<>();
-  private Set<ClientConnection> previousConnections = new HashSet<>();
+  private Set<TcpConnection> connections = new HashSet<>();
+  private Set<TcpConnection> previousConnections = new HashSet<>();
 
   private boolean wasSilent = true;
   private boolean isHeld;
   private long renewalNanos;
-  private List<ClientConnection> tickledConnections = List.of();
+  private List<TcpConnection> tickledConnections = List.of();
   private int remainingRepetitionCount = REPETITION_COUNT;
   private long repetitionNanos;
 
@@ -68,7 +68,7 @@ final class AddressPolicy {
   }
 
   /** Records a datagram of the peer's agent, which lists some of its connections or none. */
-  synchronized void recordContact(Collection<ClientConnection> listed, long nowNanos) {
+  synchronized void recordContact(Collection<TcpConnection> listed, long nowNanos) {
     contactNanos = nowNanos;
     if (nowNanos - rotationNanos >= RETENTION_PERIOD.toNanos()) {
       rotationNanos = nowNanos;
@@ -80,8 +80,8 @@ final class AddressPolicy {
     }
   }
 
-  private synchronized List<ClientConnection> copyConnections() {
-    Set<ClientConnection> all = new HashSet<>(previousConnections);
+  private synchronized List<TcpConnection> copyConnections() {
+    Set<TcpConnection> all = new HashSet<>(previousConnections);
     all.addAll(connections);
     return new ArrayList<>(all);
   }
@@ -124,7 +124,7 @@ final class AddressPolicy {
   /** The clients that have connected here meanwhile would otherwise wait for this machine. */
   private void releaseAddress(long nowNanos) throws IOException {
     isHeld = false;
-    int address = ClientConnection.parseAddress(peerAddress);
+    int address = TcpConnection.parseAddress(peerAddress);
     startRepetitions(
         device.listConnections().stream()
             .filter(connection -> connection.serverAddress() == address)
@@ -134,7 +134,7 @@ final class AddressPolicy {
     LOG.info("Released the service address {}", peerAddress);
   }
 
-  private void startRepetitions(List<ClientConnection> tickled, long nowNanos) {
+  private void startRepetitions(List<TcpConnection> tickled, long nowNanos) {
     tickledConnections = tickled;
     remainingRepetitionCount = REPETITION_COUNT;
     repetitionNanos = nowNanos;

@@ -97,12 +97,12 @@ final class LinuxAddressDevice implements AddressDevice {
   }
 
   /** Waits for the next connection attempt to a service address. */
-  ClientConnection captureConnection() {
+  TcpConnection captureConnection() {
     try (Arena arena = Arena.ofConfined()) {
       MemorySegment packet = arena.allocate(CAPTURED_BYTES);
       while (true) {
         if (callFunction("recv", captureSocket, packet.address(), CAPTURED_BYTES) > 0) {
-          ClientConnection connection = Packets.parseSegment(packet.asByteBuffer());
+          TcpConnection connection = Packets.parseSegment(packet.asByteBuffer());
           if (isServiceConnection(connection)) {
             return connection;
           }
@@ -111,7 +111,7 @@ final class LinuxAddressDevice implements AddressDevice {
     }
   }
 
-  private boolean isServiceConnection(ClientConnection connection) {
+  private boolean isServiceConnection(TcpConnection connection) {
     return connection.serverPort() == clientPort
         && serviceAddresses.contains(connection.serverAddress());
   }
@@ -139,7 +139,7 @@ final class LinuxAddressDevice implements AddressDevice {
     target.order(ByteOrder.nativeOrder()).putInt(device.getIndex()).put(new byte[3]);
     target.put((byte) HARDWARE_ADDRESS_BYTES).putLong(-1);
     byte[] packet =
-        Packets.createAnnouncement(hardwareAddress, ClientConnection.parseAddress(address));
+        Packets.createAnnouncement(hardwareAddress, TcpConnection.parseAddress(address));
     if (!sendPacket(arpSocket, packet, target)) {
       throw new IOException("Cannot announce %s on %s".formatted(address, device.getName()));
     }
@@ -147,7 +147,7 @@ final class LinuxAddressDevice implements AddressDevice {
 
   /** A client without a route is skipped. */
   @Override
-  public void tickleConnection(ClientConnection connection) {
+  public void tickleConnection(TcpConnection connection) {
     ByteBuffer target =
         createSocketAddress(AF_INET).putChar('\0').putInt(connection.clientAddress());
     sendPacket(tickleSocket, Packets.createTickle(connection), target);
@@ -179,22 +179,22 @@ final class LinuxAddressDevice implements AddressDevice {
   }
 
   @Override
-  public List<ClientConnection> listConnections() throws IOException {
+  public List<TcpConnection> listConnections() throws IOException {
     return parseConnections(runCommand("ss -Htn state established sport = :" + clientPort)).stream()
         .filter(this::isServiceConnection)
         .toList();
   }
 
-  static List<ClientConnection> parseConnections(String socketList) {
+  static List<TcpConnection> parseConnections(String socketList) {
     return CONNECTION
         .matcher(socketList)
         .results()
         .map(
             match ->
-                new ClientConnection(
-                    ClientConnection.parseAddress(match.group(1)),
+                new TcpConnection(
+                    TcpConnection.parseAddress(match.group(1)),
                     Integer.parseInt(match.group(2)),
-                    ClientConnection.parseAddress(match.group(3)),
+                    TcpConnection.parseAddress(match.group(3)),
                     Integer.parseInt(match.group(4))))
         .toList();
   }

@@ -25,7 +25,7 @@ final class Packets {
   }
 
   /** Returns an acknowledgement outside the client's window. The kernel completes the IP header. */
-  static byte[] createTickle(ClientConnection connection) {
+  static byte[] createTickle(TcpConnection connection) {
     ByteBuffer packet = ByteBuffer.allocate(2 * HEADER_BYTES);
     // Version and lengths; no fragments; a time to live of 64.
     packet.putInt(0x4500_0000 | packet.capacity()).putInt(0).putInt(64 << 24 | PROTOCOL_TCP << 16);
@@ -42,9 +42,9 @@ final class Packets {
   }
 
   /** Returns the connection of a segment from a client, which begins with its IP header. */
-  static ClientConnection parseSegment(ByteBuffer packet) {
+  static TcpConnection parseSegment(ByteBuffer packet) {
     int tcpOffset = 4 * (packet.get(0) & 0xF);
-    return new ClientConnection(
+    return new TcpConnection(
         packet.getInt(DESTINATION_OFFSET),
         packet.getChar(tcpOffset + Character.BYTES),
         packet.getInt(SOURCE_OFFSET),

@@ -41,8 +41,7 @@ public final class ServiceAddressAgent {
   private static final Duration ERROR_DELAY = Duration.ofSeconds(1);
   private static final Duration DATAGRAM_INTERVAL = Duration.ofMillis(1);
   private static final int CONNECTIONS_PER_DATAGRAM = 100;
-  private static final int DATAGRAM_BYTES =
-      CONNECTIONS_PER_DATAGRAM * ClientConnection.ENCODED_BYTES;
+  private static final int DATAGRAM_BYTES = CONNECTIONS_PER_DATAGRAM * TcpConnection.ENCODED_BYTES;
   private static final int HTTP_TIMEOUT_MILLIS = 1000;
 
   private interface Task {
@@ -60,7 +59,7 @@ public final class ServiceAddressAgent {
     this.server = server;
     serviceAddresses =
         config.namespaceServers().stream()
-            .map(other -> ClientConnection.parseAddress(getServiceAddress(other)))
+            .map(other -> TcpConnection.parseAddress(getServiceAddress(other)))
             .collect(Collectors.toSet());
     InetSocketAddress agentAddress = resolveAgent(server);
     NetworkInterface hostDevice = NetworkInterface.getByInetAddress(agentAddress.getAddress());
@@ -136,9 +135,9 @@ public final class ServiceAddressAgent {
   private void receiveDatagram() throws IOException {
     ByteBuffer datagram = ByteBuffer.allocate(DATAGRAM_BYTES);
     AddressPolicy policy = policiesByPeer.get(channel.receive(datagram));
-    List<ClientConnection> connections = new ArrayList<>();
-    for (datagram.flip(); datagram.remaining() >= ClientConnection.ENCODED_BYTES; ) {
-      connections.add(ClientConnection.readFrom(datagram));
+    List<TcpConnection> connections = new ArrayList<>();
+    for (datagram.flip(); datagram.remaining() >= TcpConnection.ENCODED_BYTES; ) {
+      connections.add(TcpConnection.readFrom(datagram));
     }
     connections.removeIf(connection -> !serviceAddresses.contains(connection.serverAddress()));
     if (policy != null) {
@@ -147,7 +146,7 @@ public final class ServiceAddressAgent {
   }
 
   private void sendAllConnections() throws IOException {
-    for (List<ClientConnection> part :
+    for (List<TcpConnection> part :
         device.listConnections().stream()
             .gather(Gatherers.windowFixed(CONNECTIONS_PER_DATAGRAM))
             .toList()) {
@@ -156,8 +155,8 @@ public final class ServiceAddressAgent {
     }
   }
 
-  private void sendDatagram(List<ClientConnection> connections) throws IOException {
-    ByteBuffer datagram = ByteBuffer.allocate(connections.size() * ClientConnection.ENCODED_BYTES);
+  private void sendDatagram(List<TcpConnection> connections) throws IOException {
+    ByteBuffer datagram = ByteBuffer.allocate(connections.size() * TcpConnection.ENCODED_BYTES);
     connections.forEach(connection -> connection.writeTo(datagram));
     for (SocketAddress peer : policiesByPeer.keySet()) {
       channel.send(datagram.rewind(), peer);

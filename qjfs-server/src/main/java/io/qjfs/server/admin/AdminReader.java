@@ -56,7 +56,7 @@ final class AdminReader implements AutoCloseable {
           if (thread.isShutdown()) {
             throw new RemoteError(ErrorType.STANDBY, "The namespace is not loaded");
           }
-          context.reset(reader.begin(), false);
+          context.reset(reader.beginRead(), false);
           try {
             return read.executeRead(context);
           } finally {

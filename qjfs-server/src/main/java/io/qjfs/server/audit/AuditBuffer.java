@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A position counts bytes since the creation. A frame is a tag (8 bytes), a length (4), the
  * record, and padding to 8 bytes. The tag is stored last. It is the position XOR a random nonce, so
- * neither an earlier lap nor a client's text can resemble it.
+ * neither an earlier pass over the ring nor a client's text can resemble it.
  */
 final class AuditBuffer {
   /** The records before {@code position} are synced, and end at {@code fileOffset} of a file. */

@@ -122,7 +122,7 @@ public final class CallExecutor {
     beginRead(call, nowNanos);
     try {
       Change change = method.parse(call.rpc().getCaller(), call.rpc().getRequest());
-      change.prepare(context);
+      change.prepareChange(context);
       return change;
     } catch (RemoteError | RuntimeException e) {
       sendError(call, ObservedChange.INVALID, e);
@@ -174,7 +174,8 @@ public final class CallExecutor {
   }
 
   private void beginRead(ClientCall call, long nowNanos) {
-    context.reset(reader.begin(), nowNanos - call.arrivalNanos() < CallContext.WAIT_TIMEOUT_NANOS);
+    context.reset(
+        reader.beginRead(), nowNanos - call.arrivalNanos() < CallContext.WAIT_TIMEOUT_NANOS);
     context.setWaitedNanos(nowNanos - call.arrivalNanos());
     context.setCallIdentity(
         call.rpc().getClientIdHigh(), call.rpc().getClientIdLow(), call.rpc().getCallId());

@@ -4,14 +4,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.qjfs.protocol.wire.ErrorType;
 import io.qjfs.protocol.wire.RemoteError;
-import io.qjfs.server.retry.RequestStamp;
+import io.qjfs.server.retry.RequestFingerprint;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 
 /**
  * Format of an outcome in edits and in the retry table: a 2-byte tag, then the method's result. The
  * tag is derived from the method name. Tag 0 marks an error: class name, a space and the message. A
- * recorded outcome ends with a {@link RequestStamp}.
+ * recorded outcome ends with a {@link RequestFingerprint}.
  */
 public final class OutcomeCodec {
   private static final char ERROR_TAG = 0;
@@ -72,8 +72,9 @@ public final class OutcomeCodec {
   }
 
   private static byte[] getBody(byte[] outcome) {
-    int stampBytes = RequestStamp.readFrom(outcome) == null ? 0 : RequestStamp.SIZE_BYTES;
-    return Arrays.copyOfRange(outcome, Character.BYTES, outcome.length - stampBytes);
+    int fingerprintBytes =
+        RequestFingerprint.readFrom(outcome) == null ? 0 : RequestFingerprint.SIZE_BYTES;
+    return Arrays.copyOfRange(outcome, Character.BYTES, outcome.length - fingerprintBytes);
   }
 
   private static char getTag(String methodName) {

@@ -18,7 +18,7 @@ import io.qjfs.protocol.wire.ErrorType;
 import io.qjfs.protocol.wire.RemoteError;
 import io.qjfs.server.dispatch.LongReadWorker.Result;
 import io.qjfs.server.retry.ClientKey;
-import io.qjfs.server.retry.RequestStamp;
+import io.qjfs.server.retry.RequestFingerprint;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -320,7 +320,7 @@ public final class RequestHandler implements RpcHandler, CallScheduler.Runner {
               rpc.getCallId(),
               rpc.getMethod(),
               rpc.getRetryCount(),
-              RequestStamp.hashRequest(rpc.getMethod(), rpc.getRequest()),
+              RequestFingerprint.hashRequest(rpc.getMethod(), rpc.getRequest()),
               executor.beginChange(rpc, change),
               this));
     }

@@ -6,7 +6,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.qjfs.blocks.BlockManager;
-import io.qjfs.blocks.health.StorageReach;
+import io.qjfs.blocks.health.StorageCoverage;
 import io.qjfs.journal.JournalClient;
 import io.qjfs.journal.JournalStatus;
 import io.qjfs.journal.PeerView;
@@ -43,7 +43,7 @@ public final class FailoverMonitor {
   /** Two servers count replicas at different instants, between which blocks change. */
   private static final long MIN_REPLICA_TOLERANCE = 1024;
 
-  // In a report's values, two rates follow the StorageReach.
+  // In a report's values, two rates follow the StorageCoverage.
   private static final int CALL_RATE_INDEX = 4;
   static final int FORWARDED_RATE_INDEX = 5;
 
@@ -59,7 +59,7 @@ public final class FailoverMonitor {
   private boolean wasPreferred;
   private long reportNanos;
   private long lastFastNanos;
-  private Optional<StorageReach> lastHolderReach = Optional.empty();
+  private Optional<StorageCoverage> lastHolderCoverage = Optional.empty();
   private volatile Replacement replacement = Replacement.NONE;
   private volatile Evaluation evaluation;
   private volatile boolean isStopping;
@@ -109,10 +109,10 @@ public final class FailoverMonitor {
   public void update(JournalClient journal, JournalStatus status, long forwardedRate) {
     long nowNanos = nanoClock.getAsLong();
     PeerView peers = journal.samplePeerView();
-    StorageReach reach = blocks.getStorageReach();
+    StorageCoverage coverage = blocks.getStorageCoverage();
     isCaughtUp = peers.lagNanos() <= (isCaughtUp ? MAX_LAG_NANOS : CAUGHT_UP_LAG_NANOS);
     Optional<Readiness> slowNetwork = checkRoundTrip(status, peers, nowNanos);
-    Readiness result = evaluateReadiness(status, peers, reach);
+    Readiness result = evaluateReadiness(status, peers, coverage);
     evaluation =
         new Evaluation(
             result instanceof Readiness.Ready ? slowNetwork.orElse(result) : result, nowNanos);
@@ -128,7 +128,7 @@ public final class FailoverMonitor {
     if (isPreferred != wasPreferred || nowNanos - reportNanos >= REPORT_INTERVAL_NANOS) {
       wasPreferred = isPreferred;
       reportNanos = nowNanos;
-      List<Long> values = new ArrayList<>(reach.toValues());
+      List<Long> values = new ArrayList<>(coverage.toValues());
       values.add(CALL_RATE_INDEX, callsPerSecond.getAsLong());
       values.add(FORWARDED_RATE_INDEX, handoverPolicy.filterForwardedRate(forwardedRate, nowNanos));
       journal.publishReport(isPreferred, values);
@@ -136,7 +136,7 @@ public final class FailoverMonitor {
     replacement = isActive ? findReplacement(peers) : Replacement.READY;
     if (isActive) {
       handoverPolicy.checkActive(
-          journal::handOver, peers, reach, callsPerSecond.getAsLong(), nowNanos);
+          journal::handOver, peers, coverage, callsPerSecond.getAsLong(), nowNanos);
     } else {
       handoverPolicy.clearObservation(nowNanos);
     }
@@ -154,7 +154,8 @@ public final class FailoverMonitor {
     return peers.reports().isEmpty() ? Replacement.NONE : Replacement.UNREADY;
   }
 
-  private Readiness evaluateReadiness(JournalStatus status, PeerView peers, StorageReach reach) {
+  private Readiness evaluateReadiness(
+      JournalStatus status, PeerView peers, StorageCoverage coverage) {
     if (status.claimObstacle() != null) {
       return new Readiness.NoClaimQuorum(status.claimObstacle());
     }
@@ -164,23 +165,23 @@ public final class FailoverMonitor {
     if (status.role() != JournalStatus.Role.ACTIVE && blocks.isAwaitingHeartbeats()) {
       return new Readiness.AwaitingReports("not every node has called since its pause");
     }
-    Optional<StorageReach> activeReach = findExpectedReach(status, peers);
-    long expectedNodeCount = activeReach.map(StorageReach::reportedNodeCount).orElse(0L);
+    Optional<StorageCoverage> activeCoverage = findExpectedCoverage(status, peers);
+    long expectedNodeCount = activeCoverage.map(StorageCoverage::reportedNodeCount).orElse(0L);
     long requiredNodeCount = expectedNodeCount - expectedNodeCount / TOLERANCE_DIVISOR;
     // The reports of unreachable nodes are not in progress, so those nodes are the reason.
-    if (!blocks.hasInitialReports() && reach.reachableNodeCount() >= requiredNodeCount) {
+    if (!blocks.hasInitialReports() && coverage.reachableNodeCount() >= requiredNodeCount) {
       return new Readiness.AwaitingReports(blocks.describeReportProgress());
     }
-    if (reach.reportedNodeCount() < requiredNodeCount) {
-      return new Readiness.MissingNodes(reach.reportedNodeCount(), expectedNodeCount);
+    if (coverage.reportedNodeCount() < requiredNodeCount) {
+      return new Readiness.MissingNodes(coverage.reportedNodeCount(), expectedNodeCount);
     }
     boolean lacksReplicas =
-        activeReach
-            .map(active -> lacksReplicasOf(active, reach))
-            .orElse(reach.reportedNodeCount() == 0 && reach.missingReplicaCount() > 0);
+        activeCoverage
+            .map(active -> lacksReplicasOf(active, coverage))
+            .orElse(coverage.reportedNodeCount() == 0 && coverage.missingReplicaCount() > 0);
     if (lacksReplicas) {
       return new Readiness.AwaitingReports(
-          "%,d replicas are missing".formatted(reach.missingReplicaCount()));
+          "%,d replicas are missing".formatted(coverage.missingReplicaCount()));
     }
     return needsWarmUp.test(getActiveCallRate(status, peers))
         ? new Readiness.WarmingUp()
@@ -216,27 +217,29 @@ public final class FailoverMonitor {
     return slowNetwork.filter(_ -> nowNanos - lastFastNanos >= HandoverPolicy.MIN_DURATION_NANOS);
   }
 
-  /** Returns the holder's reach, or else the largest of the last holder and the other servers. */
-  private Optional<StorageReach> findExpectedReach(JournalStatus status, PeerView peers) {
+  /**
+   * Returns the holder's coverage, or else the largest of the last holder and the other servers.
+   */
+  private Optional<StorageCoverage> findExpectedCoverage(JournalStatus status, PeerView peers) {
     if (status.role() == JournalStatus.Role.ACTIVE) {
-      lastHolderReach = Optional.empty();
-      return lastHolderReach;
+      lastHolderCoverage = Optional.empty();
+      return lastHolderCoverage;
     }
     for (PeerReport report : peers.reports()) {
       if (report.id().equals(status.leaseHolderId())) {
-        lastHolderReach = Optional.of(StorageReach.fromValues(report.values()));
-        return lastHolderReach;
+        lastHolderCoverage = Optional.of(StorageCoverage.fromValues(report.values()));
+        return lastHolderCoverage;
       }
     }
     return Stream.concat(
-            lastHolderReach.filter(_ -> status.leaseHolderId() == null).stream(),
-            peers.reports().stream().map(report -> StorageReach.fromValues(report.values())))
+            lastHolderCoverage.filter(_ -> status.leaseHolderId() == null).stream(),
+            peers.reports().stream().map(report -> StorageCoverage.fromValues(report.values())))
         .max(
-            Comparator.comparingLong(StorageReach::reportedNodeCount)
+            Comparator.comparingLong(StorageCoverage::reportedNodeCount)
                 .thenComparingLong(other -> -other.missingReplicaCount()));
   }
 
-  private static boolean lacksReplicasOf(StorageReach active, StorageReach standby) {
+  private static boolean lacksReplicasOf(StorageCoverage active, StorageCoverage standby) {
     return standby.missingReplicaCount() - active.missingReplicaCount()
         > Math.max(MIN_REPLICA_TOLERANCE, standby.requiredReplicaCount() / TOLERANCE_DIVISOR);
   }

@@ -5,7 +5,7 @@ import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import io.qjfs.blocks.health.StorageReach;
+import io.qjfs.blocks.health.StorageCoverage;
 import io.qjfs.journal.PeerView;
 import io.qjfs.journal.protocol.PeerReport;
 import java.time.Duration;
@@ -16,7 +16,7 @@ import java.util.function.Predicate;
 
 /**
  * Hands over when a standby has been clearly better than this active for long enough. It compares
- * only what the servers reach, because load would follow the role. Confined to the journal
+ * only what the servers coverage, because load would follow the role. Confined to the journal
  * executor.
  */
 public final class HandoverPolicy {
@@ -70,8 +70,8 @@ public final class HandoverPolicy {
   private int backoffShift;
 
   // Of the last handover with the cause CLIENTS: the calls per second that the successor forwarded.
-  private long cededRate;
-  private long cededNanos;
+  private long handoverRate;
+  private long handoverNanos;
 
   /** {@code listener} receives each handover that has started. */
   public HandoverPolicy(Duration heartbeatInterval, Consumer<Handover> listener) {
@@ -89,18 +89,18 @@ public final class HandoverPolicy {
    * Returns the part of this standby's {@code forwardedRate} that is evidence against the active.
    */
   long filterForwardedRate(long forwardedRate, long nowNanos) {
-    boolean isRecent = nowNanos - cededNanos < RETURN_PERIOD_NANOS;
-    return isRecent && forwardedRate <= RETURN_FACTOR * cededRate ? 0 : forwardedRate;
+    boolean isRecent = nowNanos - handoverNanos < RETURN_PERIOD_NANOS;
+    return isRecent && forwardedRate <= RETURN_FACTOR * handoverRate ? 0 : forwardedRate;
   }
 
   /** {@code handoverStarter} receives the successor's ID, and returns whether it has begun. */
   void checkActive(
       Predicate<String> handoverStarter,
       PeerView peers,
-      StorageReach reach,
+      StorageCoverage coverage,
       long callRate,
       long nowNanos) {
-    maxNodeCount = Math.max(isWorse ? maxNodeCount : 0, reach.reachableNodeCount());
+    maxNodeCount = Math.max(isWorse ? maxNodeCount : 0, coverage.reachableNodeCount());
     // A standby whose readiness lapses briefly does not restart the observation.
     if (!isWorse) {
       worseSinceNanos = nowNanos;
@@ -124,8 +124,8 @@ public final class HandoverPolicy {
       backoffShift = Math.min(backoffShift + 1, MAX_BACKOFF_SHIFT);
       isWorse = false;
       if (handover.get().cause() == Cause.CLIENTS) {
-        cededRate = peers.reports().stream().mapToLong(HandoverPolicy::getForwardedRate).sum();
-        cededNanos = nowNanos;
+        handoverRate = peers.reports().stream().mapToLong(HandoverPolicy::getForwardedRate).sum();
+        handoverNanos = nowNanos;
       }
       listener.accept(handover.get());
     }
@@ -133,7 +133,7 @@ public final class HandoverPolicy {
 
   private Optional<Handover> compareWith(PeerReport standby, long roundTripNanos, long callRate) {
     long nodeCount = maxNodeCount;
-    long standbyNodeCount = StorageReach.fromValues(standby.values()).reportedNodeCount();
+    long standbyNodeCount = StorageCoverage.fromValues(standby.values()).reportedNodeCount();
     if (nodeCount < NODE_FRACTION * standbyNodeCount) {
       // The standby notices a node that has stopped up to one heartbeat interval later.
       boolean isSignificant = standbyNodeCount - nodeCount >= SIGNIFICANT_NODE_COUNT;

@@ -57,7 +57,7 @@ public final class BackgroundChanges {
 
   /** Returns whether changes are outstanding. Submits none until the commit txid has advanced. */
   private boolean submitChanges() {
-    context.reset(reader.begin(), false);
+    context.reset(reader.beginRead(), false);
     try {
       if (reader.getTxid() != submissionTxid) {
         List<Change> changes =

@@ -14,7 +14,7 @@ import io.qjfs.server.dispatch.OutcomeCodec;
 import io.qjfs.server.dispatch.PendingChange;
 import io.qjfs.server.dispatch.PlannedCall;
 import io.qjfs.server.retry.ClientKey;
-import io.qjfs.server.retry.RequestStamp;
+import io.qjfs.server.retry.RequestFingerprint;
 import io.qjfs.server.retry.RetryLookup;
 import io.qjfs.server.retry.RetryTable;
 import io.qjfs.server.state.BatchWriter;
@@ -186,7 +186,8 @@ final class ChangePlanner {
   }
 
   private byte[] addStamp(byte[] outcome, long requestHash, int retryCount) {
-    return RequestStamp.create(requestHash, state.getRetryTable().getServiceMillis(), retryCount)
+    return RequestFingerprint.create(
+            requestHash, state.getRetryTable().getServiceMillis(), retryCount)
         .appendTo(outcome);
   }
 
@@ -205,7 +206,7 @@ final class ChangePlanner {
     }
     if (edit.getSizeBytes() > MAX_EDIT_BYTES
         || result.length
-            > RetryTable.MAX_OUTCOME_BYTES - Character.BYTES - RequestStamp.SIZE_BYTES) {
+            > RetryTable.MAX_OUTCOME_BYTES - Character.BYTES - RequestFingerprint.SIZE_BYTES) {
       throw new RemoteError(
           ErrorType.IO,
           "The change is too large: editBytes=%d, outcomeBytes=%d"

@@ -10,7 +10,7 @@ import io.qjfs.protocol.wire.ErrorType;
 import io.qjfs.server.dispatch.OutcomeCodec;
 import io.qjfs.server.dispatch.PendingChange;
 import io.qjfs.server.retry.ClientKey;
-import io.qjfs.server.retry.RequestStamp;
+import io.qjfs.server.retry.RequestFingerprint;
 import io.qjfs.server.retry.RetryLookup;
 import io.qjfs.server.retry.RetryTable;
 import java.util.concurrent.TimeUnit;
@@ -33,7 +33,7 @@ final class RetryMatcher {
 
   private final RetryTable table;
 
-  /** Every outcome without a stamp is older. */
+  /** Every outcome without a fingerprint is older. */
   private final long promotionServiceMillis;
 
   RetryMatcher(RetryTable table) {
@@ -92,13 +92,13 @@ final class RetryMatcher {
   private RetryLookup verifyOutcome(
       RetryLookup.Recorded recorded, PendingChange.FromClient request, long serviceMillis) {
     byte[] outcome = recorded.outcome();
-    RequestStamp stamp = RequestStamp.readFrom(outcome);
-    long ageMillis = getMinAgeMillis(stamp, serviceMillis);
+    RequestFingerprint fingerprint = RequestFingerprint.readFrom(outcome);
+    long ageMillis = getMinAgeMillis(fingerprint, serviceMillis);
     boolean isSameMethod = OutcomeCodec.isResultOf(request.methodName(), outcome);
     boolean isSameRequest =
-        stamp == null
+        fingerprint == null
             ? isSameMethod || OutcomeCodec.isError(outcome)
-            : stamp.requestHash() == request.requestHash();
+            : fingerprint.requestHash() == request.requestHash();
     if (!isSameRequest) {
       // An application can modify an argument between two attempts.
       return request.retryCount() > 0 && isSameMethod && ageMillis < MIN_WRAP_MILLIS
@@ -122,15 +122,15 @@ final class RetryMatcher {
     }
     // An earlier attempt stays refused, because the client may have reported the refusal.
     return OutcomeCodec.isTemporaryRefusal(outcome)
-            && stamp != null
-            && request.retryCount() > stamp.retryCount()
+            && fingerprint != null
+            && request.retryCount() > fingerprint.retryCount()
         ? NEW_CALL
         : recorded;
   }
 
-  private long getMinAgeMillis(@Nullable RequestStamp stamp, long serviceMillis) {
-    return stamp == null
+  private long getMinAgeMillis(@Nullable RequestFingerprint fingerprint, long serviceMillis) {
+    return fingerprint == null
         ? serviceMillis - promotionServiceMillis
-        : stamp.getMinAgeMillis(serviceMillis);
+        : fingerprint.getMinAgeMillis(serviceMillis);
   }
 }

@@ -20,10 +20,11 @@ public final class JournalProgress {
   /** A voter that needs longer to store an edit that others have committed is lagging. */
   static final Duration LAG_TIMEOUT = Duration.ofSeconds(3);
 
-  /** The obstacle of a server that was removed, or has not yet been added. */
+  /** The not-ready reason of a server that was removed, or has not yet been added. */
   static final String NO_MEMBER = "is no member of the journal";
 
-  private volatile @Nullable String logObstacle = "has not yet compared its log with the others";
+  private volatile @Nullable String logNotReadyReason =
+      "has not yet compared its log with the others";
   private volatile boolean hasSeenEnoughCopies;
   private volatile boolean hasUpgradeNonceOfPeers;
   private @Nullable LogPosition target;
@@ -32,7 +33,7 @@ public final class JournalProgress {
 
   /** Returns whether the log keeps up with the journal. */
   public boolean isLogCurrent() {
-    return logObstacle == null;
+    return logNotReadyReason == null;
   }
 
   /** Returns false if this disk may be from another format by release 0.1.0 or 0.2.0. */
@@ -41,17 +42,17 @@ public final class JournalProgress {
   }
 
   /** Returns the predicate of a sentence that says why the server is not ready, or null. */
-  public @Nullable String findObstacle(Map<JournalEvent, Long> eventCounts) {
+  public @Nullable String findNotReadyReason(Map<JournalEvent, Long> eventCounts) {
     boolean hasLostData =
         Stream.of(
                 JournalEvent.STARTED_WITH_LOST_DATA,
                 JournalEvent.STARTED_BEHIND_MARK,
                 JournalEvent.FORMATTED_AFTER_FIRST_WRITER)
             .anyMatch(event -> eventCounts.getOrDefault(event, 0L) > 0);
-    String obstacle = logObstacle;
-    return obstacle == null && hasLostData && !hasSeenEnoughCopies
+    String notReadyReason = logNotReadyReason;
+    return notReadyReason == null && hasLostData && !hasSeenEnoughCopies
         ? "has lost data, and the checkpoint copies are not yet restored"
-        : obstacle;
+        : notReadyReason;
   }
 
   /** {@code local} must have been read after {@code servers}, which are the members. */
@@ -65,7 +66,7 @@ public final class JournalProgress {
     }
     if (servers.stream().noneMatch(server -> server.id().equals(local.id()))) {
       target = null;
-      logObstacle = NO_MEMBER;
+      logNotReadyReason = NO_MEMBER;
       return;
     }
     List<JournalServerStatus> peerLogs =
@@ -97,11 +98,11 @@ public final class JournalProgress {
     boolean isDisconnected = mayOthersBeWritten && log.leaseHolderId() == null;
     if (!areOthersWritten && !isDisconnected) {
       target = null;
-      logObstacle = null;
+      logNotReadyReason = null;
     } else if (!isDisconnected) {
       compareLogs(log.getLogEnd(), findCommitPosition(writtenLogs), nowNanos);
     } else if (wasDisconnected) {
-      logObstacle = "has no connection from the active, and stores no edits";
+      logNotReadyReason = "has no connection from the active, and stores no edits";
     }
     wasDisconnected = isDisconnected;
   }
@@ -110,9 +111,9 @@ public final class JournalProgress {
     boolean isReached = hasReached(logEnd, Objects.requireNonNullElse(target, committed));
     boolean isOverdue = target != null && nowNanos - targetNanos >= LAG_TIMEOUT.toNanos();
     if (isReached) {
-      logObstacle = null;
-    } else if (isOverdue || logObstacle != null) {
-      logObstacle =
+      logNotReadyReason = null;
+    } else if (isOverdue || logNotReadyReason != null) {
+      logNotReadyReason =
           "lags behind the journal: syncedTxid=%d, commitTxid=%d"
               .formatted(logEnd.txid(), committed.txid());
     }

@@ -25,7 +25,7 @@ public record RetryLimits(
 
   public static final RetryLimits DEFAULT = new RetryLimits(1 << 24, 1 << 25, 3_600_000);
 
-  static final long MEAN_OUTCOME_BYTES = 64 + RequestStamp.SIZE_BYTES;
+  static final long MEAN_OUTCOME_BYTES = 64 + RequestFingerprint.SIZE_BYTES;
 
   /** Forgets every client after {@code clientExpiryMillis}. */
   public RetryLimits(int maxOutcomeCount, int maxClientCount, long clientExpiryMillis) {

@@ -213,8 +213,10 @@ public final class RetryTable {
     if (!exceedsRegularSize()) {
       return false;
     }
-    RequestStamp stamp = RequestStamp.readFrom(readOutcome(log.skipPadding(startPosition)));
-    return stamp == null || stamp.getMinAgeMillis(serviceMillis) >= RetryLimits.RECENT_MILLIS;
+    RequestFingerprint fingerprint =
+        RequestFingerprint.readFrom(readOutcome(log.skipPadding(startPosition)));
+    return fingerprint == null
+        || fingerprint.getMinAgeMillis(serviceMillis) >= RetryLimits.RECENT_MILLIS;
   }
 
   private boolean exceedsRegularSize() {

@@ -57,7 +57,7 @@ public final class ServerSettings {
     edit.setFeatureLevel(FeatureLevel.LATEST);
     store.apply(edit.getPrimitives());
     store.sealVersion(0);
-    store.publish(0);
+    store.publishVersion(0);
     return store;
   }
 

@@ -277,7 +277,7 @@ public final class NamespaceService implements ServiceCore.RoleListener, AutoClo
         blockStatistics,
         clientServer.getStatistics(),
         Math.max(
-            0, blockStatistics.liveNodeCount() - blocks.getStorageReach().reachableNodeCount()),
+            0, blockStatistics.liveNodeCount() - blocks.getStorageCoverage().reachableNodeCount()),
         isInSafeMode,
         importControl.isPending(),
         featureLevelControl.getLevel().getNumber(),
@@ -487,7 +487,7 @@ public final class NamespaceService implements ServiceCore.RoleListener, AutoClo
           core.updateReadiness(client, journal.refreshStatus(client));
           watchdog.recordHeartbeat(failoverMonitor.getReplacement());
         });
-    NamespaceView view = reader.begin();
+    NamespaceView view = reader.beginRead();
     rootSummary = view.getSummary(NamespaceView.ROOT_DIRECTORY);
     context.security().refreshBlockKeys(view);
     openFileCount = view.getOpenFileCount();

@@ -54,7 +54,7 @@ record StoragePortHandler(
 
   private boolean isSafeModeEnabled() {
     try {
-      return SafeMode.isEnabled(reader.begin());
+      return SafeMode.isEnabled(reader.beginRead());
     } finally {
       reader.end();
     }

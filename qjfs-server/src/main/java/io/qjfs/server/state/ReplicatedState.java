@@ -176,7 +176,7 @@ public final class ReplicatedState implements AutoCloseable {
   }
 
   private void publishVersion(StateVersion version) {
-    store.publish(version.txid());
+    store.publishVersion(version.txid());
     committedVersion = version;
   }
 }

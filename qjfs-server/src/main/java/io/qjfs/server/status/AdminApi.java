@@ -50,8 +50,8 @@ public final class AdminApi {
   /** On the active: takes a {@code MemberChange} and replies with a {@link MemberReply}. */
   public static final String MEMBERS_PATH = "/members";
 
-  /** The change is committed once {@code obstacle} is null. */
-  public record MemberReply(@Nullable String obstacle, List<String> memberIds) {}
+  /** The change is committed once {@code waitReason} is null. */
+  public record MemberReply(@Nullable String waitReason, List<String> memberIds) {}
 
   /** Selects the overdue block recoveries at or below {@code path}. */
   public record RecoveryRequest(String path, boolean acceptsDataLoss) {}

@@ -116,7 +116,7 @@ public final class TokenWarmUp {
     edit.putRecord(token.recordType(), token.key(), token.value());
     store.apply(edit.getPrimitives());
     store.sealVersion(0);
-    store.publish(0);
+    store.publishVersion(0);
     return store;
   }
 

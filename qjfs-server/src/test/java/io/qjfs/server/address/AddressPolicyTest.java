@@ -18,14 +18,14 @@ class AddressPolicyTest implements AddressDevice {
   private long nowNanos;
   private final AddressPolicy policy = new AddressPolicy(OWN, PEER, this, () -> isActive, 0);
 
-  private static ClientConnection createConnection(String serverAddress, int clientPort) {
-    return new ClientConnection(ClientConnection.parseAddress(serverAddress), 8020, 1, clientPort);
+  private static TcpConnection createConnection(String serverAddress, int clientPort) {
+    return new TcpConnection(TcpConnection.parseAddress(serverAddress), 8020, 1, clientPort);
   }
 
-  private void runMillis(int millis, boolean isPeerHeard) throws IOException {
+  private void runMillis(int millis, boolean hasPeerContact) throws IOException {
     for (int elapsed = 0; elapsed < millis; elapsed += 20) {
       nowNanos += 20_000_000;
-      if (isPeerHeard) {
+      if (hasPeerContact) {
         policy.recordContact(List.of(), nowNanos);
       }
       policy.update(nowNanos);
@@ -113,12 +113,12 @@ class AddressPolicyTest implements AddressDevice {
   }
 
   @Override
-  public void tickleConnection(ClientConnection connection) {
+  public void tickleConnection(TcpConnection connection) {
     actions.add("tickle " + connection.clientPort());
   }
 
   @Override
-  public List<ClientConnection> listConnections() {
+  public List<TcpConnection> listConnections() {
     return List.of(createConnection(OWN, 1), createConnection(PEER, 2));
   }
 }

@@ -267,7 +267,7 @@ class AuditLogTest {
   void logsTheUnansweredChangesOfAKilledPredecessorOnce() throws IOException {
     Path file = Path.of(AuditLog.getBufferFile(createConfig(""), "ns1") + "-pending");
     var pending = new PendingEntries(PrivateFiles.mapTmpfsFile(file, 1 << 20));
-    // Several laps, with records of every alignment.
+    // Several wraparounds, with records of every alignment.
     for (int index = 0; index < 30_000; index++) {
       var description = new ChangeDescription("/" + index, null, "x".repeat(index % 200));
       long position =

@@ -111,7 +111,7 @@ class CheckpointReplicatorTest implements CheckpointServers {
   }
 
   @Test
-  void restoresALostCopyAndMakesNoSurplusOne() {
+  void restoresALostCopyAndMakesNoExcessOne() {
     runSeconds(2);
     assertThat(copies.remove("jn1")).isEqualTo(CHECKPOINT);
     runSeconds(2);

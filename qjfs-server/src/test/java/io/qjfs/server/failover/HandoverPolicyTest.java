@@ -4,7 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.qjfs.blocks.health.StorageReach;
+import io.qjfs.blocks.health.StorageCoverage;
 import io.qjfs.journal.PeerView;
 import io.qjfs.journal.protocol.PeerReport;
 import java.time.Duration;
@@ -61,8 +61,8 @@ class HandoverPolicyTest {
 
   private static boolean startsHandover(
       HandoverPolicy policy, long callRate, long forwardedRate, long standbyRoundTripMillis) {
-    StorageReach reach = createReach(ALL_NODES, 0);
-    List<Long> values = new ArrayList<>(reach.toValues());
+    StorageCoverage coverage = createCoverage(ALL_NODES, 0);
+    List<Long> values = new ArrayList<>(coverage.toValues());
     values.addAll(List.of(0L, forwardedRate));
     var standby =
         new PeerReport("ns2", true, false, MILLISECONDS.toNanos(standbyRoundTripMillis), values);
@@ -72,7 +72,7 @@ class HandoverPolicyTest {
       policy.checkActive(
           successorIds::add,
           new PeerView(0, 0, List.of(standby)),
-          reach,
+          coverage,
           callRate,
           MILLISECONDS.toNanos(millis));
     }
@@ -85,18 +85,18 @@ class HandoverPolicyTest {
     List<Long> handoverMillis = new ArrayList<>();
     for (long step = 0; step < 200; step++) {
       long millis = 50 * step;
-      List<Long> values = createReach(standbyNodeCount, millis - REPORT_AGE_MILLIS).toValues();
+      List<Long> values = createCoverage(standbyNodeCount, millis - REPORT_AGE_MILLIS).toValues();
       policy.checkActive(
           _ -> handoverMillis.add(millis),
           new PeerView(0, 0, List.of(new PeerReport("ns2", true, false, 0, values))),
-          createReach(activeNodeCount, millis),
+          createCoverage(activeNodeCount, millis),
           0,
           MILLISECONDS.toNanos(millis));
     }
     return handoverMillis;
   }
 
-  private static StorageReach createReach(LongUnaryOperator nodeCount, long millis) {
-    return new StorageReach(nodeCount.applyAsLong(millis), nodeCount.applyAsLong(millis), 0, 0);
+  private static StorageCoverage createCoverage(LongUnaryOperator nodeCount, long millis) {
+    return new StorageCoverage(nodeCount.applyAsLong(millis), nodeCount.applyAsLong(millis), 0, 0);
   }
 }

@@ -17,7 +17,7 @@ import io.qjfs.protocol.wire.RemoteError;
 import io.qjfs.server.dispatch.OutcomeCodec;
 import io.qjfs.server.dispatch.ServerRole;
 import io.qjfs.server.retry.ClientKey;
-import io.qjfs.server.retry.RequestStamp;
+import io.qjfs.server.retry.RequestFingerprint;
 import io.qjfs.server.state.BatchWriter;
 import io.qjfs.store.edit.EditBuilder;
 import java.io.IOException;
@@ -194,8 +194,8 @@ class RetryMatcherTest {
   @Test
   void stampIsAnUnknownFieldOfAResponse() throws IOException {
     byte[] response = MkdirsResponseProto.newBuilder().setResult(true).build().toByteArray();
-    byte[] stamped = RequestStamp.create(1, 2, 3).appendTo(response);
-    assertThat(MkdirsResponseProto.parseFrom(stamped).getResult()).isTrue();
+    byte[] fingerprinted = RequestFingerprint.create(1, 2, 3).appendTo(response);
+    assertThat(MkdirsResponseProto.parseFrom(fingerprinted).getResult()).isTrue();
   }
 
   @Test

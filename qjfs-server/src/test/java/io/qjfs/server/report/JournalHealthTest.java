@@ -59,7 +59,8 @@ class JournalHealthTest {
     timeNanos += TimeUnit.SECONDS.toNanos(1);
     JournalProcessStatus local = createStatus("jn3", syncedTxid, leaseHolderId, null);
     progress.updateProgress(createReport(commitTxid, local).journalServers(), local, timeNanos);
-    local = createStatus("jn3", syncedTxid, leaseHolderId, progress.findObstacle(eventCounts));
+    local =
+        createStatus("jn3", syncedTxid, leaseHolderId, progress.findNotReadyReason(eventCounts));
     report = createReport(commitTxid, local);
     return ServerStates.getStateName(local);
   }
@@ -132,7 +133,7 @@ class JournalHealthTest {
     for (int second = 2; second < 60; second++) {
       progress.updateProgress(servers, local, TimeUnit.SECONDS.toNanos(second));
     }
-    assertThat(progress.findObstacle(eventCounts))
+    assertThat(progress.findNotReadyReason(eventCounts))
         .as("obstacle of the isolated server")
         .isNotNull();
   }

@@ -3,7 +3,7 @@ package io.qjfs.server.state;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.qjfs.server.retry.ClientKey;
-import io.qjfs.server.retry.RequestStamp;
+import io.qjfs.server.retry.RequestFingerprint;
 import io.qjfs.server.retry.RetryLimits;
 import io.qjfs.server.retry.RetryLookup;
 import io.qjfs.server.retry.RetryTable;
@@ -57,7 +57,7 @@ class BatchWriterTest {
 
   @Test
   void recentOutcomesAreEvictedAtTheirSizeLimit() {
-    int entryBytes = RetryTable.MIN_ENTRY_BYTES + 2 + RequestStamp.SIZE_BYTES;
+    int entryBytes = RetryTable.MIN_ENTRY_BYTES + 2 + RequestFingerprint.SIZE_BYTES;
     RetryTable growing = new RetryTable(new RetryLimits(100, 100, 1000, 0, 500L * entryBytes));
     try (ReplicatedState growingState = createState(growing)) {
       for (int callId = 0; callId < 1000; callId++) {
@@ -71,8 +71,8 @@ class BatchWriterTest {
   private static void writeCall(ReplicatedState state, int callId, long elapsedMillis) {
     BatchWriter writer = new BatchWriter(state);
     writer.beginBatch(elapsedMillis);
-    var stamp = RequestStamp.create(1, state.getRetryTable().getServiceMillis(), 0);
-    writer.addCallEdit(KEY, callId, stamp.appendTo(new byte[2]), ByteBuffer.allocate(0));
+    var fingerprint = RequestFingerprint.create(1, state.getRetryTable().getServiceMillis(), 0);
+    writer.addCallEdit(KEY, callId, fingerprint.appendTo(new byte[2]), ByteBuffer.allocate(0));
     state.commitBatches(writer.sealBatch().getLastTxid());
   }
 

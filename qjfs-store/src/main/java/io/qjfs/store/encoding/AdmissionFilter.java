@@ -1,6 +1,6 @@
 package io.qjfs.store.encoding;
 
-/** Counts recent sightings of keys, so that unique keys do not fill a dictionary. Thread-safe. */
+/** Counts recent occurrences of keys, so that unique keys do not fill a dictionary. Thread-safe. */
 public final class AdmissionFilter {
   private static final int ADMISSION_COUNT = 4;
   private static final int SLOT_COUNT = 1 << 12;
@@ -15,7 +15,7 @@ public final class AdmissionFilter {
     this.isEnabled = isEnabled;
   }
 
-  /** Counts one sighting, and returns whether the key is frequent enough to be added. */
+  /** Counts one occurrence, and returns whether the key is frequent enough to be added. */
   boolean admitKey(long hash) {
     if (!isEnabled) {
       return false;

@@ -159,10 +159,10 @@ public final class EditCompactor {
     switch (opcode) {
       case Opcode.ADD_DIRECTORY, Opcode.ADD_FILE -> occupyLocation(copyLocation(), fileIndex);
       case Opcode.MOVE -> {
-        fileIndex = result.stagedFiles.vacateLocation(copyLocation());
+        fileIndex = result.stagedFiles.releaseLocation(copyLocation());
         occupyLocation(copyLocation(), fileIndex);
       }
-      case Opcode.REMOVE -> fileIndex = result.stagedFiles.vacateLocation(copyLocation());
+      case Opcode.REMOVE -> fileIndex = result.stagedFiles.releaseLocation(copyLocation());
       case Opcode.SET_TIMES -> {
         Location location = copyLocation();
         var update = new StagedFiles.TimeUpdate(operands.readVarint(), operands.readVarint());

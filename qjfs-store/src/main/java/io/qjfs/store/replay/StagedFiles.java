@@ -122,7 +122,7 @@ final class StagedFiles {
   }
 
   /** Records that an entry is moved or removed from {@code location}. Returns its file index. */
-  int vacateLocation(Location location) {
+  int releaseLocation(Location location) {
     Location occupied = occupiedLocations.remove(location);
     if (occupied == null) {
       location.fileIndex = addValue(null);

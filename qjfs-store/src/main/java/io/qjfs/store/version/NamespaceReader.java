@@ -12,14 +12,14 @@ public interface NamespaceReader extends AutoCloseable {
    *
    * @throws IllegalStateException if the store is closed
    */
-  NamespaceView begin();
+  NamespaceView beginRead();
 
   void end();
 
   /** Resolves new hints, ideally about 16, and warms the cache for them. Not during a read. */
   void resolvePaths(Collection<PathHint> hints);
 
-  /** Returns the last txid of the version that {@link #begin} returned. */
+  /** Returns the last txid of the version that {@link #beginRead} returned. */
   long getTxid();
 
   /** Unregisters this reader. */

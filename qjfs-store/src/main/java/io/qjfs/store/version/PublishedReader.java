@@ -29,9 +29,9 @@ public final class PublishedReader extends AbstractView implements NamespaceRead
   }
 
   @Override
-  public NamespaceView begin() {
+  public NamespaceView beginRead() {
     if (acquiredVersion != null) {
-      throw new IllegalStateException("begin() was called twice without end()");
+      throw new IllegalStateException("beginRead() was called twice without end()");
     }
     acquiredVersion = slot.acquireVersion();
     txid = acquiredVersion.txid();
@@ -46,7 +46,7 @@ public final class PublishedReader extends AbstractView implements NamespaceRead
 
   @Override
   public void resolvePaths(Collection<PathHint> hints) {
-    begin();
+    beginRead();
     try {
       pathResolver.resolvePaths(hints);
     } finally {
@@ -103,7 +103,7 @@ public final class PublishedReader extends AbstractView implements NamespaceRead
 
   private Version requireVersion() {
     if (acquiredVersion == null) {
-      throw new IllegalStateException("View is used outside begin() and end()");
+      throw new IllegalStateException("View is used outside beginRead() and end()");
     }
     return acquiredVersion;
   }

@@ -30,7 +30,7 @@ class NameCodecTest {
       }
       other.setBytes(similarName);
       // The first encodings are literal, and the fourth uses a template.
-      for (int sighting = 0; sighting < 4; sighting++) {
+      for (int occurrence = 0; occurrence < 4; occurrence++) {
         assertEquals(encodeName(name), codec.getEncodedLength(region.getAddress()));
         codec.decodeName(region.getAddress(), 0, decoded);
         assertArrayEquals(name, decoded.toArray());

@@ -108,7 +108,7 @@ class PathHintTest {
 
   private List<Integer> copyPrefix(PathHint hint, String path) {
     int[] directories = new int[32];
-    int depth = hint.copyPrefix(reader.begin(), toBytes(path), directories);
+    int depth = hint.copyPrefix(reader.beginRead(), toBytes(path), directories);
     reader.end();
     return Arrays.stream(directories, 1, depth + 1).boxed().toList();
   }

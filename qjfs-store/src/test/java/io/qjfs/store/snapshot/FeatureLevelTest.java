@@ -36,7 +36,7 @@ class FeatureLevelTest {
     store.sealVersion(1);
     assertThat(saveChunks()).extracting(chunk -> chunk.bytes()[0]).containsOnly((byte) 2);
 
-    store.publish(1);
+    store.publishVersion(1);
 
     List<Chunk> chunks = saveChunks();
     assertThat(chunks).extracting(chunk -> chunk.bytes()[0]).containsOnly((byte) 3);

@@ -170,7 +170,7 @@ class NamespaceStoreTest {
       commitVersion(store);
       long version;
       try (NamespaceReader reader = store.newReader()) {
-        version = reader.begin().getVersion();
+        version = reader.beginRead().getVersion();
       }
       addClosedFile(store, directory, "file", 1);
       assertThat(view.isDirectoryUnchanged(directory, version)).isTrue();
@@ -249,12 +249,12 @@ class NamespaceStoreTest {
     long digest = commitVersion(store);
     try (NamespaceReader reader = store.newReader();
         NamespaceSnapshot snapshot = store.pinSnapshot()) {
-      NamespaceView published = reader.begin();
+      NamespaceView published = reader.beginRead();
       store.close();
       assertThat(published.lookup(ROOT_DIRECTORY, toBytes("file"), new Inode())).isTrue();
       reader.end();
       assertThat(snapshot.writeChunks((_, _) -> {}, 2)).isEqualTo(digest);
-      assertThatThrownBy(reader::begin).hasMessageContaining("closed");
+      assertThatThrownBy(reader::beginRead).hasMessageContaining("closed");
     }
   }
 

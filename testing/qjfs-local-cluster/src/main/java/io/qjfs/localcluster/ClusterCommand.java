@@ -137,11 +137,11 @@ public final class ClusterCommand {
     directory.checkFormatted();
     try (Closeable _ = directory.acquireLock()) {
       // The PID files identify the nodes even if the configuration has become invalid.
-      List<NodeProcess> processes = new ArrayList<>();
+      List<BackgroundProcess> processes = new ArrayList<>();
       for (ClusterDirectory nameservice : directory.listNameservices()) {
         processes.addAll(nameservice.listProcesses());
       }
-      NodeProcess.stopProcesses(processes);
+      BackgroundProcess.stopProcesses(processes);
       for (ClusterDirectory nameservice : directory.listNameservices()) {
         nameservice.upgradeConfig();
         nameservice.deleteMarks();

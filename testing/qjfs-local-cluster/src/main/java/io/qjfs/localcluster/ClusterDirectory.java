@@ -47,13 +47,13 @@ record ClusterDirectory(Path path) {
     return path.resolve("client");
   }
 
-  NodeProcess getProcess(String id) {
-    return new NodeProcess(path.resolve(id));
+  BackgroundProcess getProcess(String id) {
+    return new BackgroundProcess(path.resolve(id));
   }
 
-  List<NodeProcess> listProcesses() throws IOException {
+  List<BackgroundProcess> listProcesses() throws IOException {
     try (Stream<Path> entries = Files.list(path)) {
-      return entries.filter(Files::isDirectory).map(NodeProcess::new).toList();
+      return entries.filter(Files::isDirectory).map(BackgroundProcess::new).toList();
     }
   }
 

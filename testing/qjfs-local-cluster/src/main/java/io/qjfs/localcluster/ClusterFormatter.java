@@ -143,7 +143,7 @@ final class ClusterFormatter {
       throws IOException, InterruptedException {
     ProcessBuilder builder =
         new ProcessBuilder(
-            NodeProcess.getLauncher(), command, "--config=" + directory.getConfigFile());
+            BackgroundProcess.getLauncher(), command, "--config=" + directory.getConfigFile());
     builder.command().addAll(arguments);
     servers.forEach(server -> builder.command().add("--id=" + server.id()));
     int exitCode = builder.inheritIO().start().waitFor();

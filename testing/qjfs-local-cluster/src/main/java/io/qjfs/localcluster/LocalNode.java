@@ -19,7 +19,7 @@ record LocalNode(
     int port,
     OptionalInt httpPort,
     List<String> arguments,
-    NodeProcess process) {
+    BackgroundProcess process) {
   static final String NAMESPACE_ROLE = "namespace";
   static final String JOURNAL_ROLE = "journal";
   static final String STORAGE_ROLE = "storage";

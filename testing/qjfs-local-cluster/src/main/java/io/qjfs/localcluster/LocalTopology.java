@@ -47,7 +47,7 @@ final class LocalTopology {
    */
   static boolean tryRestartServer(ClusterDirectory directory, String id)
       throws IOException, InterruptedException {
-    NodeProcess process = directory.getProcess(id);
+    BackgroundProcess process = directory.getProcess(id);
     return id.matches("ns[0-9]+")
         && process.readPid().isPresent()
         && process.startIfStopped(getServerArguments(directory, LocalNode.NAMESPACE_ROLE, id));

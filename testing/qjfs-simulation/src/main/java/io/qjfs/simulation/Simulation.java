@@ -1,9 +1,12 @@
 package io.qjfs.simulation;
 
+import static io.qjfs.simulation.environment.SimulationEnvironment.MILLISECOND;
+import static io.qjfs.simulation.environment.SimulationEnvironment.SECOND;
+
 import io.qjfs.simulation.cluster.ClusterSettings;
 import io.qjfs.simulation.cluster.NamespaceNode;
 import io.qjfs.simulation.cluster.SimulatedCluster;
-import io.qjfs.simulation.environment.World;
+import io.qjfs.simulation.environment.SimulationEnvironment;
 import io.qjfs.simulation.fault.FaultSchedule;
 import io.qjfs.simulation.fault.MemberOperator;
 import io.qjfs.simulation.fault.QuorumLoss;
@@ -33,11 +36,11 @@ public final class Simulation {
    * @throws AssertionError naming the seed, if an invariant is violated or production code throws
    */
   public static Map<String, Long> runSeed(long seed, @Nullable PrintStream traceOutput) {
-    World world = new World(seed, traceOutput);
-    ClusterSettings settings = ClusterSettings.drawSettings(world);
-    world.countPath("run.journal_servers_" + settings.journalServerCount());
-    world.countPath("run.namespace_servers_" + settings.namespaceServerCount());
-    try (var cluster = new SimulatedCluster(world, settings)) {
+    SimulationEnvironment environment = new SimulationEnvironment(seed, traceOutput);
+    ClusterSettings settings = ClusterSettings.drawSettings(environment);
+    environment.countPath("run.journal_servers_" + settings.journalServerCount());
+    environment.countPath("run.namespace_servers_" + settings.namespaceServerCount());
+    try (var cluster = new SimulatedCluster(environment, settings)) {
       Invariants invariants = Invariants.install(cluster);
       boolean journalOnly = seed % 2 == 0;
       boolean changesMembers = seed >= FIRST_MEMBER_SEED;
@@ -48,14 +51,14 @@ public final class Simulation {
       while (changesMembers && cluster.getJournalNodes().size() < MEMBER_SEED_SERVER_COUNT) {
         cluster.addSpareNode();
       }
-      world.countPath(journalOnly ? "run.journal_workload" : "run.namespace_workload");
+      environment.countPath(journalOnly ? "run.journal_workload" : "run.namespace_workload");
       cluster.startNodes(
           journalOnly
               ? new JournalWorkload(cluster, invariants)
               : NamespaceWorkload.start(cluster, invariants));
       // The other seeds model a firewall that drops UDP, or servers without a watchdog.
       if (seed % 3 == 0) {
-        world.countPath("run.machine_heartbeats");
+        environment.countPath("run.machine_heartbeats");
         cluster.getNamespaceNodes().forEach(NamespaceNode::startMachineHeartbeats);
       }
       MemberOperator operator = changesMembers ? new MemberOperator(cluster) : null;
@@ -63,10 +66,10 @@ public final class Simulation {
         operator.start();
       }
       FaultSchedule.runWithFaults(
-          cluster, world.getRandom().nextLong(3 * World.SECOND, 20 * World.SECOND));
+          cluster, environment.getRandom().nextLong(3 * SECOND, 20 * SECOND));
       if (operator != null) {
         operator.stopChanges();
-      } else if (world.drawBoolean(0.3)) {
+      } else if (environment.drawBoolean(0.3)) {
         loseQuorum(cluster, invariants);
       }
       Progress.checkRecovery(cluster);
@@ -78,7 +81,7 @@ public final class Simulation {
     } catch (Error | RuntimeException e) {
       throw new AssertionError(
           "Seed %d failed at %d ms: %s"
-              .formatted(seed, world.getTimeNanos() / World.MILLISECOND, e.getMessage()),
+              .formatted(seed, environment.getTimeNanos() / MILLISECOND, e.getMessage()),
           e);
     }
   }
@@ -87,20 +90,20 @@ public final class Simulation {
   private static void loseQuorum(SimulatedCluster cluster, Invariants invariants) {
     var loss = new QuorumLoss(cluster, invariants.durability());
     if (cluster.getWorkload() instanceof JournalWorkload workload) {
-      if (cluster.getWorld().drawBoolean(0.4)) {
+      if (cluster.getEnvironment().drawBoolean(0.4)) {
         loss.runWithForgottenRollback(workload);
       } else {
         loss.runWithDataLoss(workload::writeCheckpoint);
       }
     }
-    if (cluster.getWorld().drawBoolean(0.3)) {
+    if (cluster.getEnvironment().drawBoolean(0.3)) {
       loss.runWithSurvivingLog();
     }
   }
 
   private static Map<String, Long> collectCounts(SimulatedCluster cluster) {
-    World world = cluster.getWorld();
-    Map<String, Long> counts = new HashMap<>(world.getPathCounts());
+    SimulationEnvironment environment = cluster.getEnvironment();
+    Map<String, Long> counts = new HashMap<>(environment.getPathCounts());
     cluster
         .getCounters()
         .getCounts()
@@ -108,8 +111,8 @@ public final class Simulation {
             (event, count) ->
                 counts.put("journal." + event.name().toLowerCase(Locale.ROOT), count));
     counts.put("run.seeds", 1L);
-    counts.put("run.events", world.getEventCount());
-    counts.put("run.simulated_milliseconds", world.getTimeNanos() / World.MILLISECOND);
+    counts.put("run.events", environment.getEventCount());
+    counts.put("run.simulated_milliseconds", environment.getTimeNanos() / MILLISECOND);
     counts.put("run.acknowledged_changes", cluster.getWorkload().getAcknowledgedCount());
     return counts;
   }

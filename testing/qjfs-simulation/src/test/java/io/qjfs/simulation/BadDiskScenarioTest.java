@@ -1,12 +1,12 @@
 package io.qjfs.simulation;
 
+import static io.qjfs.simulation.environment.SimulationEnvironment.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.qjfs.journal.JournalEvent;
 import io.qjfs.journal.JournalOptions;
 import io.qjfs.simulation.cluster.Node;
 import io.qjfs.simulation.environment.SimulatedDisk;
-import io.qjfs.simulation.environment.World;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -50,7 +50,7 @@ class BadDiskScenarioTest extends ScenarioTestBase {
 
   @Test
   void syncLatencyIncludesAHungSync() {
-    jn1.stallDiskUntil(world.getTimeNanos() + 60 * World.SECOND);
+    jn1.stallDiskUntil(environment.getTimeNanos() + 60 * SECOND);
     commitEdits(ns1, 1);
     runMillis(10_000);
     assertThat(jn1.getStatus().syncLatencyMicros()).isGreaterThan(9_000_000);

@@ -9,7 +9,7 @@ import io.qjfs.simulation.cluster.NamespaceNode;
 import io.qjfs.simulation.cluster.Node;
 import io.qjfs.simulation.cluster.SimulatedCluster;
 import io.qjfs.simulation.environment.SimulatedDisk;
-import io.qjfs.simulation.environment.World;
+import io.qjfs.simulation.environment.SimulationEnvironment;
 import io.qjfs.simulation.invariant.Invariants;
 import io.qjfs.simulation.invariant.Progress;
 import io.qjfs.simulation.journal.JournalWorkload;
@@ -21,26 +21,30 @@ class DiskReplacementTest {
   @Test
   void checkpointCopiesSurviveTheReplacementOfEveryDiskInTurn() {
     for (long seed = 0; seed < SEED_COUNT; seed++) {
-      World world = new World(seed, null);
-      try (var cluster = new SimulatedCluster(world, ClusterSettings.drawSettings(world))) {
+      SimulationEnvironment environment = new SimulationEnvironment(seed, null);
+      try (var cluster =
+          new SimulatedCluster(environment, ClusterSettings.drawSettings(environment))) {
         assertThatCode(() -> replaceDisks(cluster)).as("seed=%d", seed).doesNotThrowAnyException();
       }
     }
   }
 
   private static void replaceDisks(SimulatedCluster cluster) {
-    World world = cluster.getWorld();
+    SimulationEnvironment environment = cluster.getEnvironment();
     var workload = new JournalWorkload(cluster, Invariants.install(cluster));
     cluster.startNodes(workload);
     cluster.runUntil(() -> workload.getAcknowledgedCount() > 100 ? null : "too few changes");
     Progress.checkRecovery(cluster);
     workload.writeCheckpoint(cluster.getNamespaceNodes().getFirst());
     cluster.runUntil(
-        () -> world.getPathCounts().containsKey("checkpoint.purge_checked") ? null : "no purge");
+        () ->
+            environment.getPathCounts().containsKey("checkpoint.purge_checked")
+                ? null
+                : "no purge");
     for (Node node : cluster.getNodes()) {
       node.cutPower();
       if (node instanceof JournalNode server) {
-        server.replaceDisk(new SimulatedDisk(world));
+        server.replaceDisk(new SimulatedDisk(environment));
       } else {
         workload.wipeServer((NamespaceNode) node);
       }

@@ -1,5 +1,7 @@
 package io.qjfs.simulation;
 
+import static io.qjfs.simulation.environment.SimulationEnvironment.MILLISECOND;
+import static io.qjfs.simulation.environment.SimulationEnvironment.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.qjfs.journal.JournalClient;
@@ -8,7 +10,6 @@ import io.qjfs.journal.JournalOptions;
 import io.qjfs.journal.protocol.Message;
 import io.qjfs.simulation.cluster.JournalNode;
 import io.qjfs.simulation.cluster.Node;
-import io.qjfs.simulation.environment.World;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -21,7 +22,7 @@ class FailoverScenarioTest extends ScenarioTestBase {
   }
 
   private void pauseNode(Node node, long millis) {
-    node.getProcess().pauseUntil(world.getTimeNanos() + millis * World.MILLISECOND);
+    node.getProcess().pauseUntil(environment.getTimeNanos() + millis * MILLISECOND);
   }
 
   @Test
@@ -115,7 +116,7 @@ class FailoverScenarioTest extends ScenarioTestBase {
   @Test
   void stalledDiskOfOneServerDelaysNeitherCommitsNorTheStandby() {
     for (JournalNode server : cluster.getJournalNodes()) {
-      server.stallDiskUntil(world.getTimeNanos() + 200 * World.MILLISECOND);
+      server.stallDiskUntil(environment.getTimeNanos() + 200 * MILLISECOND);
       ns1.appendEdit(server.getId());
       runMillis(2);
       assertThat(ns1.appliedEdits).contains(server.getId());
@@ -129,7 +130,7 @@ class FailoverScenarioTest extends ScenarioTestBase {
   void confirmRoundsDoNotWaitForSyncs() {
     cluster
         .getJournalNodes()
-        .forEach(server -> server.stallDiskUntil(world.getTimeNanos() + World.SECOND));
+        .forEach(server -> server.stallDiskUntil(environment.getTimeNanos() + SECOND));
     IntStream.range(0, 500).forEach(index -> ns1.appendEdit("fills the window " + index));
     runMillis(20);
     ns1.requestConfirmation(1);
@@ -192,7 +193,7 @@ class FailoverScenarioTest extends ScenarioTestBase {
 
   @Test
   void activeWithAStuckRequestPathIsReplaced() {
-    ns1.node.stallSequencerUntil(world.getTimeNanos() + 60 * World.SECOND);
+    ns1.node.stallSequencerUntil(environment.getTimeNanos() + 60 * SECOND);
     runMillis(5200);
     assertThat(ns2.isActive()).isTrue();
   }

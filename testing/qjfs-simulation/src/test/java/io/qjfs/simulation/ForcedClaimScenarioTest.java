@@ -1,5 +1,7 @@
 package io.qjfs.simulation;
 
+import static io.qjfs.simulation.environment.SimulationEnvironment.MICROSECOND;
+import static io.qjfs.simulation.environment.SimulationEnvironment.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.qjfs.common.Epochs;
@@ -12,7 +14,6 @@ import io.qjfs.journal.storage.RollbackCopies;
 import io.qjfs.simulation.cluster.JournalNode;
 import io.qjfs.simulation.cluster.Node;
 import io.qjfs.simulation.environment.SimulatedDisk;
-import io.qjfs.simulation.environment.World;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -64,7 +65,7 @@ class ForcedClaimScenarioTest extends ScenarioTestBase {
     List<String> edits = loseMajority(30);
     reconnect(ns1, jn3);
     runMillis(3000);
-    jn3.stallDiskUntil(world.getTimeNanos() + World.SECOND);
+    jn3.stallDiskUntil(environment.getTimeNanos() + SECOND);
     assertThat(forceClaim(ns1, "jn3")).isTrue();
     runMillis(900);
     assertThat(ns1.isActive()).isFalse();
@@ -77,7 +78,7 @@ class ForcedClaimScenarioTest extends ScenarioTestBase {
     List<String> edits = loseMajority(300);
     reconnect(ns1, jn3);
     runMillis(3000);
-    interceptMessage(jn1, messageType::isInstance, _ -> world.schedule(0, jn1::kill));
+    interceptMessage(jn1, messageType::isInstance, _ -> environment.schedule(0, jn1::kill));
     assertThat(forceClaim(ns1)).isTrue();
     runUntil(() -> jn1.getProcess() == null);
     runMillis(100);
@@ -240,7 +241,7 @@ class ForcedClaimScenarioTest extends ScenarioTestBase {
     interceptMessage(
         jn3,
         Message.OpenStream.class::isInstance,
-        _ -> world.schedule(delayMicros * World.MICROSECOND, purge));
+        _ -> environment.schedule(delayMicros * MICROSECOND, purge));
     reconnect(ns1, jn3);
     waitUntilJn3HasCaughtUp();
     assertJn3StoresOnlyTheNewLog();

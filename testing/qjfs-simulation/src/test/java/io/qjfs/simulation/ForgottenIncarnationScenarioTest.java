@@ -1,5 +1,6 @@
 package io.qjfs.simulation;
 
+import static io.qjfs.simulation.environment.SimulationEnvironment.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.qjfs.common.Epochs;
@@ -10,7 +11,6 @@ import io.qjfs.journal.protocol.Message;
 import io.qjfs.journal.storage.RollbackCopies;
 import io.qjfs.simulation.cluster.JournalNode;
 import io.qjfs.simulation.cluster.Node;
-import io.qjfs.simulation.environment.World;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
@@ -126,7 +126,7 @@ class ForgottenIncarnationScenarioTest extends ScenarioTestBase {
         Message.Promise.class::isInstance,
         _ -> {
           disconnect(ns1, jn3);
-          world.schedule(0, jn3::kill);
+          environment.schedule(0, jn3::kill);
         });
     List<String> edits = forgetIncarnation(true);
     jn3.start();
@@ -206,7 +206,7 @@ class ForgottenIncarnationScenarioTest extends ScenarioTestBase {
     startIncarnation(true);
     ns1.node.callClient(client -> client.handOver(null));
     runUntil(ns2::isActive);
-    ns2.node.getProcess().pauseUntil(world.getTimeNanos() + 10 * World.SECOND);
+    ns2.node.getProcess().pauseUntil(environment.getTimeNanos() + 10 * SECOND);
     List<String> edits = forceClaimOnEmptyDisks(true);
     reconnect(ns2, jn1, jn2);
     runUntil(() -> ns2.rollback != null);

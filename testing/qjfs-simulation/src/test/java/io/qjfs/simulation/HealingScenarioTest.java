@@ -1,5 +1,6 @@
 package io.qjfs.simulation;
 
+import static io.qjfs.simulation.environment.SimulationEnvironment.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.qjfs.common.Epochs;
@@ -12,7 +13,6 @@ import io.qjfs.simulation.cluster.JournalConnection;
 import io.qjfs.simulation.cluster.JournalNode;
 import io.qjfs.simulation.cluster.Node;
 import io.qjfs.simulation.environment.SimulatedDisk;
-import io.qjfs.simulation.environment.World;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -65,10 +65,10 @@ class HealingScenarioTest extends ScenarioTestBase {
     runUntil(() -> ns2.appliedEdits.equals(ns1.appliedEdits));
   }
 
-  private void forceClaimAfterWaiting(String expectedObstacle, String... excludedIds) {
+  private void forceClaimAfterWaiting(String expectedReason, String... excludedIds) {
     runMillis(10_000);
     assertThat(ns1.isActive() || ns2.isActive()).isFalse();
-    assertThat(ns1.node.getStatus().claimObstacle()).contains(expectedObstacle);
+    assertThat(ns1.node.getStatus().claimObstacle()).contains(expectedReason);
     assertThat(forceClaim(ns1, excludedIds)).isTrue();
     runUntil(ns1::isActive);
     commitEdits(ns1, 1);
@@ -102,7 +102,7 @@ class HealingScenarioTest extends ScenarioTestBase {
 
   @Test
   void fullDiskRefusesAppendsAndCatchesUpLater() {
-    jn1.getDisk().setFullUntil(world.getTimeNanos() + 3 * World.SECOND);
+    jn1.getDisk().setFullUntil(environment.getTimeNanos() + 3 * SECOND);
     commitEdits(ns1, 60);
     assertThat(getEventCount(JournalEvent.DISK_FAILED)).isPositive();
     assertServesAllEdits(jn1);
@@ -130,7 +130,7 @@ class HealingScenarioTest extends ScenarioTestBase {
     ns1.node.kill();
     for (JournalNode server : List.of(jn1, jn2)) {
       server.kill();
-      server.getDisk().setFullUntil(world.getTimeNanos() + 20 * World.SECOND);
+      server.getDisk().setFullUntil(environment.getTimeNanos() + 20 * SECOND);
       server.start();
     }
     runMillis(3000);

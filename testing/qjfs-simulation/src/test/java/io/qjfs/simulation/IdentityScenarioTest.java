@@ -308,7 +308,7 @@ class IdentityScenarioTest extends ScenarioTestBase {
     recreateCluster(0);
     cluster.clearObservers();
     for (JournalNode server : cluster.getJournalNodes()) {
-      var disk = new SimulatedDisk(world);
+      var disk = new SimulatedDisk(environment);
       StateFile.formatDisk(
           disk,
           SimulatedCluster.CLUSTER_ID,
@@ -433,11 +433,11 @@ class IdentityScenarioTest extends ScenarioTestBase {
     interceptMessage(
         jn1,
         Message.OpenStream.class::isInstance,
-        _ -> world.schedule(0, () -> List.of(jn2, jn3).forEach(Node::cutPower)));
+        _ -> environment.schedule(0, () -> List.of(jn2, jn3).forEach(Node::cutPower)));
     startStoppedNodes();
     SimulatedDisk oldDisk = jn1.getDisk().copyDurable();
     stopCluster();
-    jn1.replaceDisk(new SimulatedDisk(world));
+    jn1.replaceDisk(new SimulatedDisk(environment));
     startStoppedNodes();
     commitEdits(getActive(), 3);
     if (!isClusterRunning) {
@@ -494,7 +494,7 @@ class IdentityScenarioTest extends ScenarioTestBase {
                     || message instanceof Message.WriterRequest
                     || message instanceof Message.OpenStream;
             if (isClaimStep && messageCount++ == messageIndex) {
-              world.schedule(0, fault);
+              environment.schedule(0, fault);
             }
           }
         });
@@ -538,8 +538,8 @@ class IdentityScenarioTest extends ScenarioTestBase {
     return ns1.isActive() ? ns1 : ns2;
   }
 
-  private void assertNoActive(String expectedObstacle) {
+  private void assertNoActive(String expectedReason) {
     assertThat(List.of(ns1, ns2)).noneMatch(ScriptedServer::isActive);
-    assertThat(ns1.node.getStatus().claimObstacle()).contains(expectedObstacle);
+    assertThat(ns1.node.getStatus().claimObstacle()).contains(expectedReason);
   }
 }

@@ -1,11 +1,11 @@
 package io.qjfs.simulation;
 
+import static io.qjfs.simulation.environment.SimulationEnvironment.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.qjfs.journal.JournalEvent;
 import io.qjfs.journal.JournalOptions;
 import io.qjfs.simulation.cluster.NamespaceNode;
-import io.qjfs.simulation.environment.World;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -23,7 +23,7 @@ class MachineHeartbeatScenarioTest extends ScenarioTestBase {
   }
 
   private long getTimeAfter(long millis) {
-    return world.getTimeNanos() + millis * World.MILLISECOND;
+    return environment.getTimeNanos() + millis * MILLISECOND;
   }
 
   private void pauseActiveProcess(long millis) {

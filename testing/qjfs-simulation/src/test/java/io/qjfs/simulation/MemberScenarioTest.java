@@ -1,5 +1,7 @@
 package io.qjfs.simulation;
 
+import static io.qjfs.simulation.environment.SimulationEnvironment.MILLISECOND;
+import static io.qjfs.simulation.environment.SimulationEnvironment.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.qjfs.journal.JournalClient;
@@ -15,7 +17,6 @@ import io.qjfs.simulation.cluster.JournalConnection;
 import io.qjfs.simulation.cluster.JournalNode;
 import io.qjfs.simulation.cluster.Node;
 import io.qjfs.simulation.environment.SimulatedDisk;
-import io.qjfs.simulation.environment.World;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -38,7 +39,7 @@ class MemberScenarioTest extends ScenarioTestBase {
   /** The messages that four changes exchange without a fault. */
   private static final int STEP_COUNT = 52;
 
-  private enum Victim {
+  private enum FaultTarget {
     ACTIVE,
     JOURNAL_SERVER,
     ALL_SERVERS
@@ -64,11 +65,11 @@ class MemberScenarioTest extends ScenarioTestBase {
 
   /** Returns what the change waits for, or null. */
   private String requestStep(ScriptedServer active, JournalNode server, boolean isAddition) {
-    var obstacle = new AtomicReference<>("the server is down");
+    var waitReason = new AtomicReference<>("the server is down");
     var change = new MemberChange(server.getId(), isAddition);
-    active.node.callClient(client -> obstacle.set(client.changeMembers(change, checkpoint)));
+    active.node.callClient(client -> waitReason.set(client.changeMembers(change, checkpoint)));
     runMillis(10);
-    return obstacle.get();
+    return waitReason.get();
   }
 
   private String requestForOneSecond(
@@ -117,12 +118,16 @@ class MemberScenarioTest extends ScenarioTestBase {
   static Stream<Arguments> listInterruptions() {
     return IntStream.range(0, STEP_COUNT)
         .boxed()
-        .flatMap(index -> Stream.of(Victim.values()).map(victim -> Arguments.of(index, victim)));
+        .flatMap(
+            index ->
+                Stream.of(FaultTarget.values())
+                    .map(faultTarget -> Arguments.of(index, faultTarget)));
   }
 
   @ParameterizedTest
   @MethodSource("listInterruptions")
-  void growsToFiveAndShrinksToThreeWhereverAMachineLosesPower(int stepIndex, Victim victim) {
+  void growsToFiveAndShrinksToThreeWhereverAMachineLosesPower(
+      int stepIndex, FaultTarget faultTarget) {
     var remainingCount = new AtomicInteger(stepIndex);
     cluster.addObserver(
         new ClusterObserver() {
@@ -134,8 +139,8 @@ class MemberScenarioTest extends ScenarioTestBase {
                     || message instanceof Message.AdmissionsStored
                     || message instanceof Message.Admit;
             if (isStep && remainingCount.getAndDecrement() == 0) {
-              world.schedule(
-                  0, () -> selectNodes(victim, connection).forEach(node -> reboot(node)));
+              environment.schedule(
+                  0, () -> selectNodes(faultTarget, connection).forEach(node -> reboot(node)));
             }
           }
         });
@@ -145,7 +150,7 @@ class MemberScenarioTest extends ScenarioTestBase {
           () -> {
             ScriptedServer active = ns1.isActive() ? ns1 : ns2;
             if (active.isActive()) {
-              active.appendEdit("edit at " + world.getTimeNanos());
+              active.appendEdit("edit at " + environment.getTimeNanos());
             }
             acknowledged.addAll(active.appliedEdits);
             return requestStep(active, server, server == jn4 || server == jn5);
@@ -161,8 +166,8 @@ class MemberScenarioTest extends ScenarioTestBase {
     assertThat(ns2.appliedEdits).isNotEmpty().containsAll(acknowledged);
   }
 
-  private List<? extends Node> selectNodes(Victim victim, JournalConnection connection) {
-    return switch (victim) {
+  private List<? extends Node> selectNodes(FaultTarget faultTarget, JournalConnection connection) {
+    return switch (faultTarget) {
       case ACTIVE -> List.of(ns1.node);
       case JOURNAL_SERVER ->
           Stream.of(connection.getSender(), connection.getReceiver())
@@ -174,8 +179,8 @@ class MemberScenarioTest extends ScenarioTestBase {
 
   private void reboot(Node node) {
     node.cutPower();
-    world.schedule(
-        World.SECOND,
+    environment.schedule(
+        SECOND,
         () -> {
           node.start();
           List.of(ns1, ns2).forEach(server -> server.setEligible(true));
@@ -263,7 +268,7 @@ class MemberScenarioTest extends ScenarioTestBase {
     while (!getMemberIds(ns1).contains("jn4")) {
       requestStep(ns1, jn4, true);
     }
-    List.of(jn2, jn3).forEach(server -> server.stallDiskUntil(world.getTimeNanos() + World.SECOND));
+    List.of(jn2, jn3).forEach(server -> server.stallDiskUntil(environment.getTimeNanos() + SECOND));
     long failedCount = getEventCount(JournalEvent.CLAIM_FAILED);
     ns1.node.kill();
     runMillis(20);
@@ -287,7 +292,7 @@ class MemberScenarioTest extends ScenarioTestBase {
   @Test
   void newServerCountsOnlyOnceItHasCaughtUp() {
     commitEdits(ns1, 20);
-    jn4.stallDiskUntil(world.getTimeNanos() + 1500 * World.MILLISECOND);
+    jn4.stallDiskUntil(environment.getTimeNanos() + 1500 * MILLISECOND);
     assertThat(requestForOneSecond(ns1, jn4, true)).contains("jn4 is catching up");
     runMillis(1000);
     assertThat(jn4.isVoter()).isTrue();

@@ -1,5 +1,7 @@
 package io.qjfs.simulation;
 
+import static io.qjfs.simulation.environment.SimulationEnvironment.MICROSECOND;
+import static io.qjfs.simulation.environment.SimulationEnvironment.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.qjfs.journal.JournalEvent;
@@ -14,7 +16,7 @@ import io.qjfs.simulation.cluster.SimulatedCluster;
 import io.qjfs.simulation.cluster.Workload;
 import io.qjfs.simulation.environment.SimulatedDisk;
 import io.qjfs.simulation.environment.SimulatedProcess;
-import io.qjfs.simulation.environment.World;
+import io.qjfs.simulation.environment.SimulationEnvironment;
 import io.qjfs.simulation.invariant.Invariants;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -31,7 +33,7 @@ import org.junit.jupiter.api.BeforeEach;
  * epoch 1 and ns2 as its standby. All times are simulated.
  */
 abstract class ScenarioTestBase implements Workload {
-  final World world = new World(1, null);
+  final SimulationEnvironment environment = new SimulationEnvironment(1, null);
   final SimulatedCluster cluster;
   final JournalNode jn1;
   final JournalNode jn2;
@@ -60,8 +62,7 @@ abstract class ScenarioTestBase implements Workload {
             1024);
     cluster =
         new SimulatedCluster(
-            world,
-            new ClusterSettings(3, 2, options, 200 * World.MICROSECOND, 400 * World.MICROSECOND));
+            environment, new ClusterSettings(3, 2, options, 200 * MICROSECOND, 400 * MICROSECOND));
     jn1 = cluster.getJournalNodes().get(0);
     jn2 = cluster.getJournalNodes().get(1);
     jn3 = cluster.getJournalNodes().get(2);
@@ -82,7 +83,7 @@ abstract class ScenarioTestBase implements Workload {
   }
 
   void runMillis(long millis) {
-    world.runFor(millis * World.MILLISECOND);
+    environment.runFor(millis * MILLISECOND);
   }
 
   void runUntil(BooleanSupplier condition) {
@@ -93,7 +94,7 @@ abstract class ScenarioTestBase implements Workload {
   List<String> commitEdits(ScriptedServer active, int editCount) {
     List<String> edits = new ArrayList<>();
     for (int index = 0; index < editCount; index++) {
-      edits.add("edit at " + world.getTimeNanos());
+      edits.add("edit at " + environment.getTimeNanos());
       active.appendEdit(edits.getLast());
       runMillis(1);
     }
@@ -123,7 +124,7 @@ abstract class ScenarioTestBase implements Workload {
 
   void rebootWithEmptyDisk(JournalNode server) {
     server.cutPower();
-    server.replaceDisk(new SimulatedDisk(world));
+    server.replaceDisk(new SimulatedDisk(environment));
     server.start();
   }
 

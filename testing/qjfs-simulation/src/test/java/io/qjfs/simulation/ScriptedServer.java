@@ -1,5 +1,6 @@
 package io.qjfs.simulation;
 
+import static io.qjfs.simulation.environment.SimulationEnvironment.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.qjfs.journal.JournalClient;
@@ -10,7 +11,6 @@ import io.qjfs.journal.protocol.Rollback;
 import io.qjfs.simulation.cluster.NamespaceNode;
 import io.qjfs.simulation.environment.SimulatedProcess;
 import io.qjfs.simulation.environment.SimulatedThread;
-import io.qjfs.simulation.environment.World;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -54,7 +54,7 @@ final class ScriptedServer implements JournalListener {
 
   private void reportProgress(SimulatedThread sequencer) {
     node.callClient(JournalClient::reportProgress);
-    sequencer.schedule(100 * World.MILLISECOND, () -> reportProgress(sequencer));
+    sequencer.schedule(100 * MILLISECOND, () -> reportProgress(sequencer));
   }
 
   void setEligible(boolean eligible) {

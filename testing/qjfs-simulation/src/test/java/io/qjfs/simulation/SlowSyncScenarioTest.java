@@ -1,5 +1,6 @@
 package io.qjfs.simulation;
 
+import static io.qjfs.simulation.environment.SimulationEnvironment.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.qjfs.journal.JournalOptions;
@@ -7,7 +8,6 @@ import io.qjfs.journal.protocol.Message;
 import io.qjfs.simulation.cluster.ClusterObserver;
 import io.qjfs.simulation.cluster.JournalConnection;
 import io.qjfs.simulation.cluster.JournalNode;
-import io.qjfs.simulation.environment.World;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -28,7 +28,7 @@ class SlowSyncScenarioTest extends ScenarioTestBase {
             if ((message instanceof Message.NewEpoch || message instanceof Message.Append)
                 && connection.getReceiver() instanceof JournalNode server
                 && server != jn1) {
-              server.stallDiskUntil(world.getTimeNanos() + syncMillis * World.MILLISECOND);
+              server.stallDiskUntil(environment.getTimeNanos() + syncMillis * MILLISECOND);
             }
           }
         });
@@ -47,7 +47,7 @@ class SlowSyncScenarioTest extends ScenarioTestBase {
           public void onMessage(JournalConnection connection, Message message) {
             if (message instanceof Message.NewEpoch
                 && connection.getReceiver() instanceof JournalNode server) {
-              server.stallDiskUntil(world.getTimeNanos() + syncMillis * World.MILLISECOND);
+              server.stallDiskUntil(environment.getTimeNanos() + syncMillis * MILLISECOND);
               // jn1 rejects the second copy at once, as if a rival had claimed that epoch first.
               connection.setNextCopyCount(server == jn1 ? 2 : 1);
             }

@@ -1,5 +1,6 @@
 package io.qjfs.simulation;
 
+import static io.qjfs.simulation.environment.SimulationEnvironment.MICROSECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.qjfs.common.JournalId;
@@ -10,7 +11,6 @@ import io.qjfs.simulation.cluster.ClusterObserver;
 import io.qjfs.simulation.cluster.JournalConnection;
 import io.qjfs.simulation.cluster.JournalNode;
 import io.qjfs.simulation.cluster.Node;
-import io.qjfs.simulation.environment.World;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -35,7 +35,7 @@ class StandbyReadScenarioTest extends ScenarioTestBase {
   private void commitEdit(String edit) {
     ns1.appendEdit(edit);
     while (!ns1.appliedEdits.contains(edit)) {
-      world.runFor(100 * World.MICROSECOND);
+      environment.runFor(100 * MICROSECOND);
     }
   }
 

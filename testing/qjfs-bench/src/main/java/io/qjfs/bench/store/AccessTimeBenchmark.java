@@ -141,7 +141,7 @@ public final class AccessTimeBenchmark {
     change.plan(context.reset(view, false), System.currentTimeMillis(), edit.reset(view));
     active.apply(edit.getPrimitives());
     active.sealVersion(++txid);
-    active.publish(txid);
+    active.publishVersion(txid);
     applyNanos += System.nanoTime() - startNanos;
     editBytes += edit.getSizeBytes();
     group.put(edit.getPrimitives());
@@ -156,7 +156,7 @@ public final class AccessTimeBenchmark {
     long compactedNanos = System.nanoTime();
     standby.replayEdits(edits);
     long digest = standby.sealVersion(txid);
-    standby.publish(txid);
+    standby.publishVersion(txid);
     replayNanos += System.nanoTime() - compactedNanos;
     compactNanos += compactedNanos - startNanos;
     group.clear();

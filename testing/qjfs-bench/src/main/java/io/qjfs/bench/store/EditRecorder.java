@@ -71,7 +71,7 @@ final class EditRecorder {
       if (txid % 26 == 0) {
         timeMillis++;
         store.sealVersion(txid);
-        store.publish(txid);
+        store.publishVersion(txid);
       }
     }
     return log.flip();

@@ -198,7 +198,7 @@ public final class MemoryBenchmark {
     edit.reset(view);
     if (++txid % EDITS_PER_VERSION == 0) {
       store.sealVersion(txid);
-      store.publish(txid);
+      store.publishVersion(txid);
     }
   }
 }

@@ -119,7 +119,7 @@ public final class StoreBenchmark {
     long startNanos = getThreadCpuNanos();
     try (NamespaceReader reader = store.newReader()) {
       for (Lookup lookup : lookups) {
-        resolvePath(reader.begin(), lookup.path, inode);
+        resolvePath(reader.beginRead(), lookup.path, inode);
         reader.end();
         checkEqual("inodeId", lookup.expectedInodeId, inode.getId());
       }
@@ -150,7 +150,7 @@ public final class StoreBenchmark {
       store.apply(primitives.limit(end).position(start));
       if (txid % EDITS_PER_VERSION == 0) {
         store.sealVersion(txid);
-        store.publish(txid);
+        store.publishVersion(txid);
       }
     }
     checkEqual("digest", expectedDigest, store.getPublishedDigest());

@@ -1,7 +1,7 @@
 package io.qjfs.faulttests.contents;
 
 import io.qjfs.faulttests.timeline.CallKind;
-import io.qjfs.faulttests.timeline.CallObserver;
+import io.qjfs.faulttests.timeline.CallListener;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
@@ -20,18 +20,18 @@ final class ContentRecorder {
   private static final Logger LOG = LoggerFactory.getLogger(ContentRecorder.class);
   private static final int MAXIMUM_DESCRIBED_VIOLATIONS = 20;
 
-  private final CallObserver observer;
+  private final CallListener observer;
   private final Map<String, Long> operationCounts = new TreeMap<>();
   private final List<String> violations = new ArrayList<>();
   private long failedCalls;
   private long violationCount;
 
-  ContentRecorder(CallObserver observer) {
+  ContentRecorder(CallListener observer) {
     this.observer = observer;
   }
 
   /** Returns the result of {@code call}. An exception counts as a failed call. */
-  <T> T timeCall(CallKind kind, String name, FileHistory file, CallableRaisingIOE<T> call)
+  <T> T timeCall(CallKind kind, String name, ContentHistory file, CallableRaisingIOE<T> call)
       throws IOException {
     long startNanos = System.nanoTime();
     try {
@@ -46,7 +46,7 @@ final class ContentRecorder {
     }
   }
 
-  void timeWrite(String name, FileHistory file, InvocationRaisingIOE call) throws IOException {
+  void timeWrite(String name, ContentHistory file, InvocationRaisingIOE call) throws IOException {
     timeCall(
         CallKind.WRITE,
         name,
@@ -58,7 +58,7 @@ final class ContentRecorder {
   }
 
   /** Reads the whole file and checks the bytes against its history. */
-  void verifyFile(CallKind kind, FileSystem fileSystem, FileHistory file) {
+  void verifyFile(CallKind kind, FileSystem fileSystem, ContentHistory file) {
     int startIndex = file.getVersionIndex();
     long startNanos = System.nanoTime();
     try (InputStream input = fileSystem.open(new Path(file.getPath()))) {

@@ -13,13 +13,13 @@ import org.apache.hadoop.hdfs.DistributedFileSystem;
 final class ContentSnapshots {
   private static final int MAXIMUM_SNAPSHOT_COUNT = 3;
 
-  private record Snapshot(String name, List<FileHistory> files) {}
+  private record Snapshot(String name, List<ContentHistory> files) {}
 
   private final ContentRecorder recorder;
   private final DistributedFileSystem fileSystem;
   private final String directory;
   private final List<Snapshot> snapshots = new ArrayList<>();
-  private final List<FileHistory> files = new CopyOnWriteArrayList<>();
+  private final List<ContentHistory> files = new CopyOnWriteArrayList<>();
   private long createdCount;
 
   ContentSnapshots(ContentRecorder recorder, DistributedFileSystem fileSystem, String directory) {
@@ -29,22 +29,22 @@ final class ContentSnapshots {
   }
 
   /** Returns the files of all snapshots. */
-  List<FileHistory> getFiles() {
+  List<ContentHistory> getFiles() {
     return List.copyOf(files);
   }
 
   /** Keeps a file of an earlier run's snapshot. */
-  void adoptFile(FileHistory file) {
+  void adoptFile(ContentHistory file) {
     files.add(file);
   }
 
   /** The server must know the length of each of {@code liveFiles}, which must not be empty. */
-  void createSnapshot(List<FileHistory> liveFiles, RandomGenerator random) throws IOException {
+  void createSnapshot(List<ContentHistory> liveFiles, RandomGenerator random) throws IOException {
     Path root = new Path(directory);
-    FileHistory latestFile = liveFiles.getLast();
+    ContentHistory latestFile = liveFiles.getLast();
     if (snapshots.size() == MAXIMUM_SNAPSHOT_COUNT) {
       Snapshot deleted = snapshots.remove(random.nextInt(snapshots.size()));
-      for (FileHistory file : deleted.files()) {
+      for (ContentHistory file : deleted.files()) {
         recorder.verifyFile(CallKind.READ, fileSystem, file);
         file.recordRemoval("deleteSnapshot");
       }
@@ -60,12 +60,12 @@ final class ContentSnapshots {
           fileSystem.allowSnapshot(root);
           fileSystem.createSnapshot(root, name);
         });
-    List<FileHistory> captured =
+    List<ContentHistory> captured =
         liveFiles.stream()
             .filter(file -> file.getPath().startsWith(directory))
             .map(
                 file ->
-                    new FileHistory(
+                    new ContentHistory(
                         file.getPath().replace(directory, directory + "/.snapshot/" + name),
                         file.getContent()))
             .toList();

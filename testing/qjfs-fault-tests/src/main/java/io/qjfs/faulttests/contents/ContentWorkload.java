@@ -1,7 +1,7 @@
 package io.qjfs.faulttests.contents;
 
 import io.qjfs.faulttests.timeline.CallKind;
-import io.qjfs.faulttests.timeline.CallObserver;
+import io.qjfs.faulttests.timeline.CallListener;
 import io.qjfs.faulttests.workload.ClusterEndpoints;
 import io.qjfs.harness.Polling;
 import java.io.IOException;
@@ -32,7 +32,7 @@ public final class ContentWorkload implements AutoCloseable {
 
   /** Verifies the files of the manifest and starts the clients. */
   public ContentWorkload(
-      ClusterEndpoints endpoints, ContentOptions options, long seed, CallObserver observer)
+      ClusterEndpoints endpoints, ContentOptions options, long seed, CallListener observer)
       throws IOException {
     if (options.manifestFile != null && options.writerCount < 1) {
       throw new IllegalArgumentException("--manifest needs --writers");
@@ -95,7 +95,7 @@ public final class ContentWorkload implements AutoCloseable {
     for (int index = 0; index < entries.length; index++) {
       writers
           .get(index % writers.size())
-          .adoptFile(new FileHistory(entries[index].path(), entries[index].content()));
+          .adoptFile(new ContentHistory(entries[index].path(), entries[index].content()));
     }
   }
 
@@ -106,7 +106,7 @@ public final class ContentWorkload implements AutoCloseable {
         () -> {
           try (FileSystem fileSystem = endpoints.openFileSystem()) {
             while (!isFinishing) {
-              List<FileHistory> files = writer.getReadableFiles();
+              List<ContentHistory> files = writer.getReadableFiles();
               if (!files.isEmpty()) {
                 int index = random.nextBoolean() ? files.size() - 1 : random.nextInt(files.size());
                 recorder.verifyFile(kind, fileSystem, files.get(index));

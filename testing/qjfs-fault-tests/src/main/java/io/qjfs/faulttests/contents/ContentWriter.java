@@ -43,7 +43,7 @@ final class ContentWriter implements Closeable {
   /** Another lease holder, which takes over the files that {@link #fileSystem} left open. */
   private final DistributedFileSystem recoveryFileSystem;
 
-  private final List<FileHistory> files = new CopyOnWriteArrayList<>();
+  private final List<ContentHistory> files = new CopyOnWriteArrayList<>();
   private final ContentSnapshots snapshots;
   private long createdFileCount;
 
@@ -64,12 +64,12 @@ final class ContentWriter implements Closeable {
   }
 
   /** Returns the files of the snapshots and the live files, with the one being changed last. */
-  List<FileHistory> getReadableFiles() {
+  List<ContentHistory> getReadableFiles() {
     return Stream.concat(snapshots.getFiles().stream(), files.stream()).toList();
   }
 
   /** Verifies a file of an earlier run, and then changes it like any other. */
-  void adoptFile(FileHistory file) {
+  void adoptFile(ContentHistory file) {
     recorder.verifyFile(CallKind.READ, fileSystem, file);
     recorder.countOperation("adopt");
     if (file.getPath().contains("/.snapshot/")) {
@@ -86,9 +86,9 @@ final class ContentWriter implements Closeable {
   /** Creates, changes or deletes one file, and leaves it closed. */
   void runOperation() {
     boolean isNew = files.isEmpty() || random.nextInt(4) == 0;
-    FileHistory file =
+    ContentHistory file =
         isNew
-            ? new FileHistory(directory + "/" + createdFileCount++, Content.EMPTY)
+            ? new ContentHistory(directory + "/" + createdFileCount++, Content.EMPTY)
             : files.remove(random.nextInt(files.size()));
     try {
       if (isNew) {
@@ -123,7 +123,7 @@ final class ContentWriter implements Closeable {
         && random.nextInt(SNAPSHOT_PERIOD) == 0;
   }
 
-  private void createFile(FileHistory file) throws IOException {
+  private void createFile(ContentHistory file) throws IOException {
     if (options.erasureCodingPolicy != null && random.nextBoolean()) {
       var builder =
           fileSystem
@@ -155,13 +155,13 @@ final class ContentWriter implements Closeable {
     writeStream(file, stream);
   }
 
-  private void deleteFile(FileHistory file) throws IOException {
+  private void deleteFile(ContentHistory file) throws IOException {
     recorder.verifyFile(CallKind.READ, fileSystem, file);
     file.recordRemoval("delete");
     recorder.timeWrite("delete", file, () -> fileSystem.delete(toPath(file), false));
   }
 
-  private void changeFile(FileHistory file) throws IOException {
+  private void changeFile(ContentHistory file) throws IOException {
     if (recorder
         .timeCall(
             CallKind.WRITE, "getFileStatus", file, () -> fileSystem.getFileStatus(toPath(file)))
@@ -207,7 +207,7 @@ final class ContentWriter implements Closeable {
     }
   }
 
-  private void truncateFile(FileHistory file) throws IOException {
+  private void truncateFile(ContentHistory file) throws IOException {
     int length = random.nextInt(file.getContent().computeLength() + 1);
     file.recordRemoval("truncate");
     recorder.timeWrite("truncate", file, () -> fileSystem.truncate(toPath(file), length));
@@ -221,7 +221,7 @@ final class ContentWriter implements Closeable {
         .ifPresent(recorder::addViolation);
   }
 
-  private void writeStream(FileHistory file, FSDataOutputStream stream) throws IOException {
+  private void writeStream(ContentHistory file, FSDataOutputStream stream) throws IOException {
     int ending = random.nextInt(12);
     try {
       for (int count = random.nextInt(MAXIMUM_FLUSH_COUNT + 1); count > 0; count--) {
@@ -260,7 +260,8 @@ final class ContentWriter implements Closeable {
   }
 
   /** A striped stream cannot flush, so only its close acknowledges bytes. */
-  private void writeStripedStream(FileHistory file, FSDataOutputStream stream) throws IOException {
+  private void writeStripedStream(ContentHistory file, FSDataOutputStream stream)
+      throws IOException {
     try {
       for (int count = random.nextInt(MAXIMUM_FLUSH_COUNT); count > 0; count--) {
         writeSegment(file, stream, random.nextInt(1, BLOCK_BYTES));
@@ -277,7 +278,7 @@ final class ContentWriter implements Closeable {
     killWriter(file);
   }
 
-  private void writeSegment(FileHistory file, FSDataOutputStream stream) throws IOException {
+  private void writeSegment(ContentHistory file, FSDataOutputStream stream) throws IOException {
     int length =
         switch (random.nextInt(32)) {
           case 0 -> BLOCK_BYTES - file.getContent().computeLength() % BLOCK_BYTES;
@@ -287,7 +288,7 @@ final class ContentWriter implements Closeable {
     writeSegment(file, stream, length);
   }
 
-  private void writeSegment(FileHistory file, FSDataOutputStream stream, int length)
+  private void writeSegment(ContentHistory file, FSDataOutputStream stream, int length)
       throws IOException {
     var segment = new Content.Segment(random.nextLong(), length);
     file.recordWrite(segment);
@@ -295,13 +296,13 @@ final class ContentWriter implements Closeable {
   }
 
   /** Closes the pipeline without a last packet or a complete, as the death of the process does. */
-  private void killWriter(FileHistory file) throws IOException {
+  private void killWriter(ContentHistory file) throws IOException {
     fileSystem.getClient().closeAllFilesBeingWritten(true);
     recoverLease("killedWriter", file);
   }
 
   /** Takes the lease from a writer that is still connected, whose next flush must then fail. */
-  private void fenceWriter(FileHistory file, FSDataOutputStream stream) throws IOException {
+  private void fenceWriter(ContentHistory file, FSDataOutputStream stream) throws IOException {
     try {
       recoverLease("fencedWriter", file);
       if (canFlush(stream)) {
@@ -324,7 +325,7 @@ final class ContentWriter implements Closeable {
     }
   }
 
-  private void recoverLease(String cause, FileHistory file) throws IOException {
+  private void recoverLease(String cause, ContentHistory file) throws IOException {
     file.recordEvent(cause);
     long length =
         recorder.timeCall(
@@ -338,7 +339,7 @@ final class ContentWriter implements Closeable {
     file.recordClosedLength(length).ifPresent(recorder::addViolation);
   }
 
-  private long waitForClosedLength(FileHistory file) throws IOException {
+  private long waitForClosedLength(ContentHistory file) throws IOException {
     try {
       Polling.waitUntil(
           "the recovery", RECOVERY_TIMEOUT, () -> recoveryFileSystem.isFileClosed(toPath(file)));
@@ -352,7 +353,7 @@ final class ContentWriter implements Closeable {
     return options.syncAllWrites ? EnumSet.of(mode, CreateFlag.SYNC_BLOCK) : EnumSet.of(mode);
   }
 
-  private static Path toPath(FileHistory file) {
+  private static Path toPath(ContentHistory file) {
     return new Path(file.getPath());
   }
 }

@@ -12,7 +12,7 @@ import java.util.List;
 import java.util.Map;
 
 /** Writes every failed call, and the longest call of each kind per 100 ms. Thread-safe. */
-public final class CallLog implements CallObserver, Closeable {
+public final class CallLog implements CallListener, Closeable {
   static final String FILE_NAME = "calls.csv";
   private static final long INTERVAL_MILLIS = 100;
 

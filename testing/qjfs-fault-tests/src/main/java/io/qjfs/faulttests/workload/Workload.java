@@ -2,7 +2,7 @@ package io.qjfs.faulttests.workload;
 
 import io.qjfs.faulttests.history.NamespaceModel;
 import io.qjfs.faulttests.timeline.CallKind;
-import io.qjfs.faulttests.timeline.CallObserver;
+import io.qjfs.faulttests.timeline.CallListener;
 import io.qjfs.faulttests.workload.FailoverStrategy.RetryRule;
 import io.qjfs.harness.Polling;
 import io.qjfs.protocol.client.RpcTimeouts;
@@ -44,7 +44,7 @@ public final class Workload implements AutoCloseable {
   }
 
   private final WorkloadContext context;
-  private final CallObserver observer;
+  private final CallListener observer;
   private final List<ServerChannel> standbyChannels;
   private final SplittableRandom random;
   private final DistributedFileSystem fileSystem;
@@ -58,7 +58,7 @@ public final class Workload implements AutoCloseable {
   }
 
   /** Also passes each call of a client that fails over to {@code observer}. */
-  public Workload(ClusterEndpoints endpoints, WorkloadOptions options, CallObserver observer)
+  public Workload(ClusterEndpoints endpoints, WorkloadOptions options, CallListener observer)
       throws IOException {
     this.observer = observer;
     fileSystem = endpoints.openFileSystem();

@@ -5,7 +5,7 @@ import io.qjfs.faulttests.history.NamespaceModel;
 import io.qjfs.faulttests.history.Operation;
 import io.qjfs.faulttests.history.Result;
 import io.qjfs.faulttests.timeline.CallKind;
-import io.qjfs.faulttests.timeline.CallObserver;
+import io.qjfs.faulttests.timeline.CallListener;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -18,7 +18,7 @@ record WorkloadClient(
     WorkloadContext context,
     String name,
     CallKind kind,
-    CallObserver observer,
+    CallListener observer,
     CallStrategy strategy,
     RandomGenerator random) {
   private static final Logger LOG = LoggerFactory.getLogger(WorkloadClient.class);

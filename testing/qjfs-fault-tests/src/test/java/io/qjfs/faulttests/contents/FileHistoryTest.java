@@ -6,8 +6,8 @@ import java.util.Arrays;
 import org.junit.jupiter.api.Test;
 
 class FileHistoryTest {
-  private final FileHistory file =
-      new FileHistory("/file", Content.EMPTY.appendSegment(new Content.Segment(1, 1000)));
+  private final ContentHistory file =
+      new ContentHistory("/file", Content.EMPTY.appendSegment(new Content.Segment(1, 1000)));
 
   @Test
   void readNeedsOnlyTheBytesAcknowledgedBeforeItsStart() {

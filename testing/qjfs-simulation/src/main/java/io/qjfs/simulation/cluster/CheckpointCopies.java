@@ -1,5 +1,8 @@
 package io.qjfs.simulation.cluster;
 
+import static io.qjfs.simulation.environment.SimulationEnvironment.MILLISECOND;
+import static io.qjfs.simulation.environment.SimulationEnvironment.SECOND;
+
 import io.qjfs.checkpoint.CheckpointInfo;
 import io.qjfs.checkpoint.CheckpointListing;
 import io.qjfs.common.ClusterIdentity;
@@ -13,7 +16,7 @@ import io.qjfs.journal.protocol.Membership;
 import io.qjfs.server.checkpoint.CheckpointReplicator;
 import io.qjfs.server.checkpoint.CheckpointServers;
 import io.qjfs.simulation.environment.SimulatedProcess;
-import io.qjfs.simulation.environment.World;
+import io.qjfs.simulation.environment.SimulationEnvironment;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -34,7 +37,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class CheckpointCopies {
   private final SimulatedCluster cluster;
-  private final World world;
+  private final SimulationEnvironment environment;
   private final long sizeBytes;
   private final long retainedEdits;
   private final double failureProbability;
@@ -49,10 +52,10 @@ public final class CheckpointCopies {
 
   CheckpointCopies(SimulatedCluster cluster) {
     this.cluster = cluster;
-    world = cluster.getWorld();
-    sizeBytes = world.drawBoolean(0.5) ? 1 : 1L << 30;
-    retainedEdits = world.getRandom().nextLong(20);
-    failureProbability = world.getRandom().nextDouble(0.3);
+    environment = cluster.getEnvironment();
+    sizeBytes = environment.drawBoolean(0.5) ? 1 : 1L << 30;
+    retainedEdits = environment.getRandom().nextLong(20);
+    failureProbability = environment.getRandom().nextDouble(0.3);
   }
 
   /** Stores a new checkpoint on its writer, and sends it to the other namespace servers. */
@@ -168,7 +171,7 @@ public final class CheckpointCopies {
   }
 
   private void checkPurge(NamespaceNode node, Membership list, LogPosition requested) {
-    world.countPath("checkpoint.purge_checked");
+    environment.countPath("checkpoint.purge_checked");
     long copyCount = countStoredCopies(list, requested);
     if (copyCount < list.getMajority()) {
       throw new AssertionError(
@@ -180,15 +183,15 @@ public final class CheckpointCopies {
 
   private CompletableFuture<Boolean> transferCopy(Node source, Node target, LogPosition position) {
     CompletableFuture<Boolean> reply = new CompletableFuture<>();
-    world.schedule(
-        world.drawLogUniform(World.MILLISECOND, World.SECOND),
+    environment.schedule(
+        environment.drawLogUniform(MILLISECOND, SECOND),
         () -> {
           Node holder = covers(latestCopies.get(target), position) ? target : source;
           LogPosition copy = holder.getProcess() == null ? null : latestCopies.get(holder);
           boolean isStored =
               covers(copy, position)
                   && target.getProcess() != null
-                  && !world.drawBoolean(failureProbability);
+                  && !environment.drawBoolean(failureProbability);
           if (isStored) {
             storeCopy(target, Objects.requireNonNull(copy));
           }

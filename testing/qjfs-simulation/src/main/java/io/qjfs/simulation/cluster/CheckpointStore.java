@@ -3,7 +3,7 @@ package io.qjfs.simulation.cluster;
 import io.qjfs.common.JournalId;
 import io.qjfs.journal.protocol.LogPosition;
 import io.qjfs.server.checkpoint.CheckpointRequirement;
-import io.qjfs.simulation.environment.World;
+import io.qjfs.simulation.environment.SimulationEnvironment;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
@@ -24,28 +24,28 @@ public final class CheckpointStore<T> {
   private final NavigableMap<LogPosition, T> checkpoints = new TreeMap<>(AGE_ORDER);
   private final Map<LogPosition, JournalId> journalIds = new TreeMap<>(AGE_ORDER);
   private final Map<NamespaceNode, LogPosition> localPositions = new HashMap<>();
-  private final World world;
+  private final SimulationEnvironment environment;
   private final CheckpointCopies copies;
   private final double writeProbability;
   private LongPredicate isIncarnationHidden = _ -> false;
 
   public CheckpointStore(SimulatedCluster cluster, T initialCheckpoint) {
-    world = cluster.getWorld();
+    environment = cluster.getEnvironment();
     copies = new CheckpointCopies(cluster);
     cluster.setCheckpointCopies(copies);
-    writeProbability = world.drawBoolean(0.6) ? world.getRandom().nextDouble(0.1) : 0;
+    writeProbability = environment.drawBoolean(0.6) ? environment.getRandom().nextDouble(0.1) : 0;
     checkpoints.put(LogPosition.ORIGIN, initialCheckpoint);
     journalIds.put(LogPosition.ORIGIN, NamespaceNode.FORMATTED_ID);
   }
 
   /** Draws whether a server writes a checkpoint now. Some runs write none. */
   public boolean isCheckpointDue() {
-    return world.drawBoolean(writeProbability);
+    return environment.drawBoolean(writeProbability);
   }
 
   /** Stores a checkpoint that {@code writer} has written. */
   public void addCheckpoint(NamespaceNode writer, LogPosition position, T checkpoint) {
-    world.countPath("checkpoint.written");
+    environment.countPath("checkpoint.written");
     checkpoints.put(position, checkpoint);
     journalIds.put(position, writer.getJournalId());
     setLocalCheckpoint(writer, position);

@@ -1,7 +1,10 @@
 package io.qjfs.simulation.cluster;
 
+import static io.qjfs.simulation.environment.SimulationEnvironment.MICROSECOND;
+import static io.qjfs.simulation.environment.SimulationEnvironment.MILLISECOND;
+
 import io.qjfs.journal.JournalOptions;
-import io.qjfs.simulation.environment.World;
+import io.qjfs.simulation.environment.SimulationEnvironment;
 import java.time.Duration;
 
 /** The topology, options and speeds of one run. */
@@ -13,24 +16,24 @@ public record ClusterSettings(
     long maxDiskLatencyNanos) {
 
   /** Draws settings whose sizes are tiny, so that every limit is reached often. */
-  public static ClusterSettings drawSettings(World world) {
+  public static ClusterSettings drawSettings(SimulationEnvironment environment) {
     var options =
         new JournalOptions(
             JournalOptions.DEFAULTS.leaseTimeout(),
-            Duration.ofMillis(world.drawLogUniform(800, 5000)),
-            Duration.ofMillis(world.drawLogUniform(800, 5000)),
-            Duration.ofMillis(world.drawLogUniform(800, 5000)),
+            Duration.ofMillis(environment.drawLogUniform(800, 5000)),
+            Duration.ofMillis(environment.drawLogUniform(800, 5000)),
+            Duration.ofMillis(environment.drawLogUniform(800, 5000)),
             Duration.ofSeconds(1),
             Duration.ofSeconds(2),
-            (int) world.drawLogUniform(256, 8192),
-            (int) world.drawLogUniform(64, 4096),
-            (int) world.drawLogUniform(512, 16384),
-            (int) world.drawLogUniform(1024, 8192));
+            (int) environment.drawLogUniform(256, 8192),
+            (int) environment.drawLogUniform(64, 4096),
+            (int) environment.drawLogUniform(512, 16384),
+            (int) environment.drawLogUniform(1024, 8192));
     return new ClusterSettings(
-        world.drawBoolean(0.65) ? 3 : 5,
-        world.drawBoolean(0.5) ? 2 : 3,
+        environment.drawBoolean(0.65) ? 3 : 5,
+        environment.drawBoolean(0.5) ? 2 : 3,
         options,
-        world.drawLogUniform(100 * World.MICROSECOND, 10 * World.MILLISECOND),
-        20 * World.MILLISECOND);
+        environment.drawLogUniform(100 * MICROSECOND, 10 * MILLISECOND),
+        20 * MILLISECOND);
   }
 }

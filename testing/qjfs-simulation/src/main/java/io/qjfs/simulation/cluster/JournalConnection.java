@@ -49,7 +49,7 @@ public final class JournalConnection implements Connection {
           new JournalConnection(client, server, false, instance.thread(), instance.server());
       clientEnd.attachPeer(serverEnd);
       serverEnd.attachPeer(clientEnd);
-    } else if (client.cluster.getWorld().drawBoolean(0.8)) {
+    } else if (client.cluster.getEnvironment().drawBoolean(0.8)) {
       // Refused or unresolved; otherwise the attempt gets no answer.
       clientEnd.receiveClose();
     }
@@ -97,7 +97,7 @@ public final class JournalConnection implements Connection {
       return;
     }
     SimulatedCluster cluster = client.cluster;
-    cluster.getWorld().trace(() -> getSender() + " > " + getReceiver() + " " + message);
+    cluster.getEnvironment().trace(() -> getSender() + " > " + getReceiver() + " " + message);
     if (message instanceof Message.Synced) {
       server.handleSynced();
     }

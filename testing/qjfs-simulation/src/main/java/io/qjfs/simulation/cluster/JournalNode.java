@@ -12,7 +12,7 @@ import io.qjfs.journal.storage.StateFile;
 import io.qjfs.simulation.environment.SimulatedDisk;
 import io.qjfs.simulation.environment.SimulatedProcess;
 import io.qjfs.simulation.environment.SimulatedThread;
-import io.qjfs.simulation.environment.World;
+import io.qjfs.simulation.environment.SimulationEnvironment;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
@@ -26,7 +26,7 @@ public final class JournalNode extends Node implements DurabilityStore {
   /** The storage of another machine that is configured with this server's ID. */
   private record Machine(SimulatedDisk disk, @Nullable DurabilityRecord mark) {}
 
-  private final World world;
+  private final SimulationEnvironment environment;
   private final long maxDiskLatencyNanos;
   private SimulatedDisk disk;
   private @Nullable DurabilityRecord mark;
@@ -42,9 +42,9 @@ public final class JournalNode extends Node implements DurabilityStore {
 
   JournalNode(String id, SimulatedCluster cluster, long maxDiskLatencyNanos) {
     super(id, cluster);
-    world = cluster.getWorld();
+    environment = cluster.getEnvironment();
     this.maxDiskLatencyNanos = maxDiskLatencyNanos;
-    disk = new SimulatedDisk(world);
+    disk = new SimulatedDisk(environment);
     formatDisk(disk, 0);
   }
 
@@ -83,8 +83,8 @@ public final class JournalNode extends Node implements DurabilityStore {
   }
 
   private long drawDiskLatency() {
-    return Math.max(0, diskStalledUntilNanos - world.getTimeNanos())
-        + world.getRandom().nextLong(maxDiskLatencyNanos);
+    return Math.max(0, diskStalledUntilNanos - environment.getTimeNanos())
+        + environment.getRandom().nextLong(maxDiskLatencyNanos);
   }
 
   @Override
@@ -94,9 +94,9 @@ public final class JournalNode extends Node implements DurabilityStore {
     disk = disk.losePower();
   }
 
-  /** Delays the disk operations that start before {@code worldNanos}. */
-  public void stallDiskUntil(long worldNanos) {
-    diskStalledUntilNanos = worldNanos;
+  /** Delays the disk operations that start before {@code simulationNanos}. */
+  public void stallDiskUntil(long simulationNanos) {
+    diskStalledUntilNanos = simulationNanos;
   }
 
   /** Kills the server and gives it an empty or outdated disk. The mark survives. */
@@ -112,7 +112,7 @@ public final class JournalNode extends Node implements DurabilityStore {
   public void switchMachine() {
     kill();
     Machine next =
-        otherMachine == null ? new Machine(new SimulatedDisk(world), null) : otherMachine;
+        otherMachine == null ? new Machine(new SimulatedDisk(environment), null) : otherMachine;
     otherMachine = new Machine(disk, mark);
     disk.scheduleCrash(0, () -> {});
     replaceDisk(next.disk());
@@ -132,7 +132,7 @@ public final class JournalNode extends Node implements DurabilityStore {
   /** Reboots with a disk that was formatted or, above txid 0, restored at {@code lastTxid}. */
   public void reformatDisk(long lastTxid) {
     cutPower();
-    replaceDisk(new SimulatedDisk(world));
+    replaceDisk(new SimulatedDisk(environment));
     formatDisk(disk, lastTxid);
   }
 
@@ -148,7 +148,7 @@ public final class JournalNode extends Node implements DurabilityStore {
     List<String> names =
         copy.listFiles().stream().filter(name -> name.startsWith("segment")).toList();
     if (!names.isEmpty()) {
-      copy.loseFile(world.drawElement(names));
+      copy.loseFile(environment.drawElement(names));
       replaceDisk(copy);
     }
   }

@@ -43,7 +43,7 @@ public final class MemberLists implements ClusterObserver {
     newestByMembers.merge(list.memberIds(), list, Membership::selectNewer);
     latest = latest.selectNewer(list);
     if (previous != null && !previous.memberIds().equals(list.memberIds())) {
-      cluster.getWorld().countPath("members.size_" + list.memberIds().size());
+      cluster.getEnvironment().countPath("members.size_" + list.memberIds().size());
       cluster.findCheckpointCopies().ifPresent(copies -> copies.checkNewMembers(list, epoch));
     }
   }

@@ -12,7 +12,7 @@ import io.qjfs.journal.io.Connector;
 import io.qjfs.journal.protocol.MachineHeartbeat;
 import io.qjfs.simulation.environment.SimulatedProcess;
 import io.qjfs.simulation.environment.SimulatedThread;
-import io.qjfs.simulation.environment.World;
+import io.qjfs.simulation.environment.SimulationEnvironment;
 import java.nio.ByteBuffer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -52,7 +52,7 @@ public final class NamespaceNode extends Node {
         new ClientEnvironment(
             journalThread,
             connector,
-            cluster.getWorld().getRandom(),
+            cluster.getEnvironment().getRandom(),
             options != null ? options : cluster.getOptions(),
             cluster.getCounters());
     journalId = checkpointJournalId;
@@ -101,9 +101,9 @@ public final class NamespaceNode extends Node {
 
   /** From now on, sends machine heartbeats whenever a server process exists, even a paused one. */
   public void startMachineHeartbeats() {
-    World world = cluster.getWorld();
-    world.schedule(MachineHeartbeat.PERIOD.toNanos(), this::startMachineHeartbeats);
-    if (getProcess() == null || world.getTimeNanos() < watchdogPausedUntilNanos) {
+    SimulationEnvironment environment = cluster.getEnvironment();
+    environment.schedule(MachineHeartbeat.PERIOD.toNanos(), this::startMachineHeartbeats);
+    if (getProcess() == null || environment.getTimeNanos() < watchdogPausedUntilNanos) {
       return;
     }
     for (JournalNode node : cluster.getJournalNodes()) {
@@ -121,9 +121,9 @@ public final class NamespaceNode extends Node {
     }
   }
 
-  /** Suspends the machine heartbeats until {@code worldNanos}. */
-  public void pauseWatchdogUntil(long worldNanos) {
-    watchdogPausedUntilNanos = Math.max(watchdogPausedUntilNanos, worldNanos);
+  /** Suspends the machine heartbeats until {@code simulationNanos}. */
+  public void pauseWatchdogUntil(long simulationNanos) {
+    watchdogPausedUntilNanos = Math.max(watchdogPausedUntilNanos, simulationNanos);
   }
 
   /** Calls the journal client on its thread, if the server is running. */
@@ -134,10 +134,10 @@ public final class NamespaceNode extends Node {
     }
   }
 
-  /** Blocks the request path, but not the journal client, until {@code worldNanos}. */
-  public void stallSequencerUntil(long worldNanos) {
+  /** Blocks the request path, but not the journal client, until {@code simulationNanos}. */
+  public void stallSequencerUntil(long simulationNanos) {
     if (instance != null) {
-      instance.sequencerThread().stallUntil(worldNanos);
+      instance.sequencerThread().stallUntil(simulationNanos);
     }
   }
 

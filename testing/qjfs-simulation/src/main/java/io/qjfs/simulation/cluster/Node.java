@@ -39,8 +39,8 @@ public abstract class Node {
   /** Starts the server unless it is running. */
   public final void start() {
     if (process == null) {
-      cluster.getWorld().trace(() -> id + " starts");
-      process = new SimulatedProcess(cluster.getWorld());
+      cluster.getEnvironment().trace(() -> id + " starts");
+      process = new SimulatedProcess(cluster.getEnvironment());
       startServer(process);
     }
   }
@@ -58,7 +58,7 @@ public abstract class Node {
   }
 
   private void stopProcess(boolean closeSockets) {
-    cluster.getWorld().trace(() -> id + (closeSockets ? " is killed" : " loses power"));
+    cluster.getEnvironment().trace(() -> id + (closeSockets ? " is killed" : " loses power"));
     if (process != null) {
       process.kill(closeSockets);
       process = null;

@@ -29,7 +29,7 @@ record ObservedListener(NamespaceNode node, JournalListener listener) implements
   }
 
   private void reportCommit(LogPosition position) {
-    node.cluster.getWorld().trace(() -> node + " commits " + position);
+    node.cluster.getEnvironment().trace(() -> node + " commits " + position);
     node.cluster.notifyObservers(observer -> observer.onCommit(node, position));
   }
 
@@ -41,7 +41,7 @@ record ObservedListener(NamespaceNode node, JournalListener listener) implements
 
   @Override
   public void onStandbyConfirm(long requestSequence, boolean isCurrent) {
-    node.cluster.getWorld().countPath(isCurrent ? "standby.confirmed" : "standby.refused");
+    node.cluster.getEnvironment().countPath(isCurrent ? "standby.confirmed" : "standby.refused");
     node.cluster.notifyObservers(
         observer -> observer.onStandbyConfirm(node, requestSequence, isCurrent));
     listener.onStandbyConfirm(requestSequence, isCurrent);
@@ -54,7 +54,7 @@ record ObservedListener(NamespaceNode node, JournalListener listener) implements
 
   @Override
   public void onStepDown(long epoch, long commitTxid, long lastSentTxid) {
-    node.cluster.getWorld().trace(() -> node + " steps down from epoch " + epoch);
+    node.cluster.getEnvironment().trace(() -> node + " steps down from epoch " + epoch);
     node.cluster.notifyObservers(observer -> observer.onStepDown(epoch, lastSentTxid));
     listener.onStepDown(epoch, commitTxid, lastSentTxid);
   }

@@ -1,5 +1,9 @@
 package io.qjfs.simulation.cluster;
 
+import static io.qjfs.simulation.environment.SimulationEnvironment.MICROSECOND;
+import static io.qjfs.simulation.environment.SimulationEnvironment.MILLISECOND;
+import static io.qjfs.simulation.environment.SimulationEnvironment.SECOND;
+
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.qjfs.journal.JournalCounters;
@@ -8,7 +12,7 @@ import io.qjfs.journal.protocol.Message;
 import io.qjfs.journal.protocol.MessageCodec;
 import io.qjfs.simulation.environment.SimulatedDisk;
 import io.qjfs.simulation.environment.SimulatedNetwork;
-import io.qjfs.simulation.environment.World;
+import io.qjfs.simulation.environment.SimulationEnvironment;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -21,10 +25,10 @@ import org.jspecify.annotations.Nullable;
 public final class SimulatedCluster implements AutoCloseable {
   public static final String CLUSTER_ID = "simulation";
 
-  private static final long POLL_NANOS = 50 * World.MILLISECOND;
-  private static final long PROGRESS_TIMEOUT_NANOS = 60 * World.SECOND;
+  private static final long POLL_NANOS = 50 * MILLISECOND;
+  private static final long PROGRESS_TIMEOUT_NANOS = 60 * SECOND;
 
-  private final World world;
+  private final SimulationEnvironment environment;
   private final SimulatedNetwork network;
   private final JournalOptions options;
   private final JournalCounters counters = new JournalCounters();
@@ -39,10 +43,10 @@ public final class SimulatedCluster implements AutoCloseable {
   private @Nullable CheckpointCopies checkpointCopies;
 
   /** Creates stopped, formatted nodes. */
-  public SimulatedCluster(World world, ClusterSettings settings) {
-    this.world = world;
-    network = new SimulatedNetwork(world, settings.maxNetworkLatencyNanos());
-    usesCodec = world.drawBoolean(0.1);
+  public SimulatedCluster(SimulationEnvironment environment, ClusterSettings settings) {
+    this.environment = environment;
+    network = new SimulatedNetwork(environment, settings.maxNetworkLatencyNanos());
+    usesCodec = environment.drawBoolean(0.1);
     options = settings.options();
     maxDiskLatencyNanos = settings.maxDiskLatencyNanos();
     for (int index = 1; index <= settings.journalServerCount(); index++) {
@@ -56,7 +60,7 @@ public final class SimulatedCluster implements AutoCloseable {
   }
 
   private JournalNode addJournalNode() {
-    long latencyNanos = world.drawLogUniform(200 * World.MICROSECOND, maxDiskLatencyNanos);
+    long latencyNanos = environment.drawLogUniform(200 * MICROSECOND, maxDiskLatencyNanos);
     journalNodes.add(new JournalNode("jn" + (journalNodes.size() + 1), this, latencyNanos));
     return journalNodes.getLast();
   }
@@ -64,7 +68,7 @@ public final class SimulatedCluster implements AutoCloseable {
   /** Adds a stopped journal server with an empty disk, which no configuration names yet. */
   public JournalNode addSpareNode() {
     JournalNode node = addJournalNode();
-    node.replaceDisk(new SimulatedDisk(world));
+    node.replaceDisk(new SimulatedDisk(environment));
     return node;
   }
 
@@ -96,14 +100,14 @@ public final class SimulatedCluster implements AutoCloseable {
    * Runs until {@code findUnmetCondition} returns null, and fails with its result after a minute.
    */
   public void runUntil(Supplier<@Nullable String> findUnmetCondition) {
-    long deadlineNanos = world.getTimeNanos() + PROGRESS_TIMEOUT_NANOS;
+    long deadlineNanos = environment.getTimeNanos() + PROGRESS_TIMEOUT_NANOS;
     for (String unmetCondition = findUnmetCondition.get();
         unmetCondition != null;
         unmetCondition = findUnmetCondition.get()) {
-      if (world.getTimeNanos() >= deadlineNanos) {
+      if (environment.getTimeNanos() >= deadlineNanos) {
         throw new AssertionError("Progress: " + unmetCondition);
       }
-      world.runFor(POLL_NANOS);
+      environment.runFor(POLL_NANOS);
     }
   }
 
@@ -135,8 +139,8 @@ public final class SimulatedCluster implements AutoCloseable {
     return MessageCodec.decodeMessage(encoding);
   }
 
-  public World getWorld() {
-    return world;
+  public SimulationEnvironment getEnvironment() {
+    return environment;
   }
 
   public SimulatedNetwork getNetwork() {

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A directory that loses unsynced changes, fills up, fails syncs and crashes at any operation. */
 public final class SimulatedDisk implements Disk {
-  private final World world;
+  private final SimulationEnvironment environment;
   private final Map<String, FileContent> files = new TreeMap<>();
   private final NavigableMap<String, FileContent> durableFiles = new TreeMap<>();
   private final List<Consumer<Map<String, FileContent>>> unsyncedEntryChanges = new ArrayList<>();
@@ -31,18 +31,18 @@ public final class SimulatedDisk implements Disk {
   private int operationsUntilCrash;
   private Runnable crashAction = () -> {};
 
-  public SimulatedDisk(World world) {
-    this.world = world;
+  public SimulatedDisk(SimulationEnvironment environment) {
+    this.environment = environment;
   }
 
-  /** Makes writes that extend a file fail, partway, until {@code worldNanos}. */
-  public void setFullUntil(long worldNanos) {
-    fullUntilNanos = worldNanos;
+  /** Makes writes that extend a file fail, partway, until {@code simulationNanos}. */
+  public void setFullUntil(long simulationNanos) {
+    fullUntilNanos = simulationNanos;
   }
 
-  /** Makes every second sync fail, on average, until {@code worldNanos}. */
-  public void setFailingUntil(long worldNanos) {
-    failingUntilNanos = worldNanos;
+  /** Makes every second sync fail, on average, until {@code simulationNanos}. */
+  public void setFailingUntil(long simulationNanos) {
+    failingUntilNanos = simulationNanos;
   }
 
   /** Makes reads of a file fail, until it is written or truncated, or ends that fault. */
@@ -62,8 +62,8 @@ public final class SimulatedDisk implements Disk {
 
   /** Returns the disk after a power loss, which keeps a random subset of the unsynced changes. */
   public SimulatedDisk losePower() {
-    double keptFraction = world.drawElement(List.of(0.0, 0.5, 0.9));
-    BooleanSupplier kept = () -> world.drawBoolean(keptFraction);
+    double keptFraction = environment.drawElement(List.of(0.0, 0.5, 0.9));
+    BooleanSupplier kept = () -> environment.drawBoolean(keptFraction);
     commitEntryChanges(kept);
     durableFiles.values().forEach(content -> content.writeBack(kept));
     return copyDurable();
@@ -71,7 +71,7 @@ public final class SimulatedDisk implements Disk {
 
   /** Returns an independent disk with the durable content of this one. */
   public SimulatedDisk copyDurable() {
-    SimulatedDisk copy = new SimulatedDisk(world);
+    SimulatedDisk copy = new SimulatedDisk(environment);
     durableFiles.forEach((name, content) -> copy.files.put(name, content.copyDurable()));
     copy.durableFiles.putAll(copy.files);
     return copy;
@@ -79,14 +79,14 @@ public final class SimulatedDisk implements Disk {
 
   /** Returns the durable content, for reading until this disk changes. */
   public Disk viewDurable() {
-    SimulatedDisk view = new SimulatedDisk(world);
+    SimulatedDisk view = new SimulatedDisk(environment);
     durableFiles.forEach((name, content) -> view.files.put(name, content.viewDurable()));
     return view;
   }
 
   /** Like {@link #viewDurable}, but without the bit flips of faults. */
   public Disk viewWritten() {
-    SimulatedDisk view = new SimulatedDisk(world);
+    SimulatedDisk view = new SimulatedDisk(environment);
     durableFiles.forEach((name, content) -> view.files.put(name, content.viewWritten()));
     return view;
   }
@@ -109,10 +109,10 @@ public final class SimulatedDisk implements Disk {
     if (names.isEmpty()) {
       return;
     }
-    int firstIndex = world.drawBoolean(0.5) ? 0 : Math.max(0, names.size() - 5);
-    String name = world.drawElement(names.subList(firstIndex, names.size()));
-    Objects.requireNonNull(files.get(name)).flipBit(world.getRandom());
-    world.trace(() -> "flipped a bit in " + name);
+    int firstIndex = environment.drawBoolean(0.5) ? 0 : Math.max(0, names.size() - 5);
+    String name = environment.drawElement(names.subList(firstIndex, names.size()));
+    Objects.requireNonNull(files.get(name)).flipBit(environment.getRandom());
+    environment.trace(() -> "flipped a bit in " + name);
   }
 
   /** Returns whether a flipped bit is neither overwritten nor deleted yet. */
@@ -204,14 +204,14 @@ public final class SimulatedDisk implements Disk {
 
   private void beginOperation(String operation) {
     if (operationsUntilCrash > 0 && --operationsUntilCrash == 0) {
-      world.countPath("disk.crash_before_" + operation);
+      environment.countPath("disk.crash_before_" + operation);
       crashAction.run();
       throw new ProcessKilledError();
     }
   }
 
   private boolean isSyncFailing() {
-    return world.getTimeNanos() < failingUntilNanos && world.drawBoolean(0.5);
+    return environment.getTimeNanos() < failingUntilNanos && environment.drawBoolean(0.5);
   }
 
   private final class OpenFile implements DiskFile {
@@ -239,11 +239,11 @@ public final class SimulatedDisk implements Disk {
       beginOperation("write");
       unreadableFiles.remove(content);
       int length = source.remaining();
-      if (world.getTimeNanos() < fullUntilNanos
+      if (environment.getTimeNanos() < fullUntilNanos
           && length > 0
           && offset + length > content.getSize()) {
-        world.countPath("disk.write_refused");
-        content.write(source, (int) offset, world.getRandom().nextInt(length));
+        environment.countPath("disk.write_refused");
+        content.write(source, (int) offset, environment.getRandom().nextInt(length));
         throw new IOException("No space left on device");
       }
       content.write(source, (int) offset, length);
@@ -260,9 +260,9 @@ public final class SimulatedDisk implements Disk {
     public void sync() throws IOException {
       beginOperation("sync");
       if (isSyncFailing()) {
-        world.countPath("disk.sync_failed");
-        boolean partial = world.drawBoolean(0.5);
-        content.writeBack(() -> partial && world.drawBoolean(0.5));
+        environment.countPath("disk.sync_failed");
+        boolean partial = environment.drawBoolean(0.5);
+        content.writeBack(() -> partial && environment.drawBoolean(0.5));
         throw new IOException("Input/output error");
       }
       content.writeBack(() -> true);

@@ -1,5 +1,7 @@
 package io.qjfs.simulation.environment;
 
+import static io.qjfs.simulation.environment.SimulationEnvironment.MILLISECOND;
+
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
@@ -9,7 +11,7 @@ import java.util.concurrent.Executor;
 
 /** Latency and one-way partitions between named hosts. */
 public final class SimulatedNetwork {
-  private static final long RETRANSMISSION_NANOS = 200 * World.MILLISECOND;
+  private static final long RETRANSMISSION_NANOS = 200 * MILLISECOND;
 
   /** The state of one direction between two hosts. */
   private static final class Route {
@@ -18,13 +20,13 @@ public final class SimulatedNetwork {
 
   private record Delay(long delayNanos, long untilNanos) {}
 
-  private final World world;
+  private final SimulationEnvironment environment;
   private final long maxLatencyNanos;
   private final Map<List<String>, Route> routes = new HashMap<>();
   private final Map<String, Delay> hostDelays = new HashMap<>();
 
-  public SimulatedNetwork(World world, long maxLatencyNanos) {
-    this.world = world;
+  public SimulatedNetwork(SimulationEnvironment environment, long maxLatencyNanos) {
+    this.environment = environment;
     this.maxLatencyNanos = maxLatencyNanos;
   }
 
@@ -52,15 +54,17 @@ public final class SimulatedNetwork {
   /** Delivers on {@code receiver}, unless the route is blocked. Draws no random number. */
   public void sendDatagram(
       String source, String target, SimulatedThread receiver, Runnable delivery) {
-    if (getRoute(source, target).blockedUntilNanos <= world.getTimeNanos()) {
-      world.schedule(
+    if (getRoute(source, target).blockedUntilNanos <= environment.getTimeNanos()) {
+      environment.schedule(
           maxLatencyNanos + getHostDelayNanos(source), () -> receiver.dispatchEvent(delivery));
     }
   }
 
   private long getHostDelayNanos(String source) {
     Delay delay = hostDelays.get(source);
-    return delay != null && world.getTimeNanos() < delay.untilNanos() ? delay.delayNanos() : 0;
+    return delay != null && environment.getTimeNanos() < delay.untilNanos()
+        ? delay.delayNanos()
+        : 0;
   }
 
   private Route getRoute(String source, String target) {
@@ -85,27 +89,27 @@ public final class SimulatedNetwork {
     @Override
     public void execute(Runnable delivery) {
       long latencyNanos =
-          world.getRandom().nextLong(maxLatencyNanos / 4, maxLatencyNanos)
+          environment.getRandom().nextLong(maxLatencyNanos / 4, maxLatencyNanos)
               + getHostDelayNanos(source);
-      packets.add(new Packet(world.getTimeNanos() + latencyNanos, delivery));
+      packets.add(new Packet(environment.getTimeNanos() + latencyNanos, delivery));
       if (packets.size() == 1) {
-        world.schedule(latencyNanos, this::deliverPacket);
+        environment.schedule(latencyNanos, this::deliverPacket);
       }
     }
 
     private void deliverPacket() {
-      long blockedNanos = route.blockedUntilNanos - world.getTimeNanos();
+      long blockedNanos = route.blockedUntilNanos - environment.getTimeNanos();
       if (blockedNanos > 0) {
-        world.schedule(
+        environment.schedule(
             Math.min(blockedNanos, RETRANSMISSION_NANOS)
-                + world.getRandom().nextLong(10 * maxLatencyNanos),
+                + environment.getRandom().nextLong(10 * maxLatencyNanos),
             this::deliverPacket);
         return;
       }
       Packet packet = packets.remove();
       if (!packets.isEmpty()) {
-        world.schedule(
-            Math.max(0, packets.element().arrivalNanos() - world.getTimeNanos()),
+        environment.schedule(
+            Math.max(0, packets.element().arrivalNanos() - environment.getTimeNanos()),
             this::deliverPacket);
       }
       receiver.dispatchEvent(packet.delivery());

@@ -1,5 +1,8 @@
 package io.qjfs.simulation.environment;
 
+import static io.qjfs.simulation.environment.SimulationEnvironment.MICROSECOND;
+import static io.qjfs.simulation.environment.SimulationEnvironment.MILLISECOND;
+
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -7,7 +10,7 @@ import java.util.function.LongSupplier;
 
 /** One run of a server, with a clock of its own. It can be paused and killed. */
 public final class SimulatedProcess {
-  private final World world;
+  private final SimulationEnvironment environment;
   private final List<Consumer<Boolean>> exitHandlers = new ArrayList<>();
   private final List<Runnable> resetHandlers = new ArrayList<>();
   private long refusingUntilNanos;
@@ -15,22 +18,22 @@ public final class SimulatedProcess {
   private long pausedUntilNanos;
   private double clockRate = 1;
   private long clockBaseNanos;
-  private long worldBaseNanos;
+  private long simulationBaseNanos;
 
-  public SimulatedProcess(World world) {
-    this.world = world;
+  public SimulatedProcess(SimulationEnvironment environment) {
+    this.environment = environment;
     // Like System.nanoTime, the clock has an arbitrary origin, which may be negative.
-    this.clockBaseNanos = world.getRandom().nextLong(-(1L << 50), 1L << 50);
+    this.clockBaseNanos = environment.getRandom().nextLong(-(1L << 50), 1L << 50);
   }
 
   /** Creates a thread whose tasks start after a latency that {@code latencyNanos} draws. */
   public SimulatedThread createThread(LongSupplier latencyNanos) {
-    return new SimulatedThread(world, this, latencyNanos);
+    return new SimulatedThread(environment, this, latencyNanos);
   }
 
   /** Creates a thread that takes up to 20 microseconds to start a task. */
   public SimulatedThread createThread() {
-    return createThread(() -> world.getRandom().nextLong(20 * World.MICROSECOND));
+    return createThread(() -> environment.getRandom().nextLong(20 * MICROSECOND));
   }
 
   public boolean isAlive() {
@@ -57,19 +60,19 @@ public final class SimulatedProcess {
   /** Resets the connections in random order, and refuses new ones until the pause ends. */
   public void resetConnections() {
     refusingUntilNanos = pausedUntilNanos;
-    long passNanos = world.drawLogUniform(100 * World.MICROSECOND, 100 * World.MILLISECOND);
+    long passNanos = environment.drawLogUniform(100 * MICROSECOND, 100 * MILLISECOND);
     resetHandlers.forEach(
-        handler -> world.schedule(world.getRandom().nextLong(passNanos), handler));
+        handler -> environment.schedule(environment.getRandom().nextLong(passNanos), handler));
     resetHandlers.clear();
   }
 
   public boolean isRefusingConnections() {
-    return world.getTimeNanos() < refusingUntilNanos;
+    return environment.getTimeNanos() < refusingUntilNanos;
   }
 
-  /** Suspends all threads until {@code worldNanos}. */
-  public void pauseUntil(long worldNanos) {
-    pausedUntilNanos = Math.max(pausedUntilNanos, worldNanos);
+  /** Suspends all threads until {@code simulationNanos}. */
+  public void pauseUntil(long simulationNanos) {
+    pausedUntilNanos = Math.max(pausedUntilNanos, simulationNanos);
   }
 
   long getPausedUntilNanos() {
@@ -79,20 +82,20 @@ public final class SimulatedProcess {
   /** Makes the clock run at {@code rate} times the true rate; 0 stops it. */
   public void setClockRate(double rate) {
     clockBaseNanos = getClockNanos();
-    worldBaseNanos = world.getTimeNanos();
+    simulationBaseNanos = environment.getTimeNanos();
     clockRate = rate;
   }
 
   /** Returns this process's monotonic time. */
   public long getClockNanos() {
-    return clockBaseNanos + (long) ((world.getTimeNanos() - worldBaseNanos) * clockRate);
+    return clockBaseNanos + (long) ((environment.getTimeNanos() - simulationBaseNanos) * clockRate);
   }
 
   /** Converts a timer's delay. Timers fire early on a fast clock, and on time on a stopped one. */
-  long toWorldNanos(long delayNanos) {
+  long toSimulationNanos(long delayNanos) {
     // Code that waits for a deadline sets its timer again and again while the clock is stopped.
     return clockRate == 0
-        ? Math.max(delayNanos, World.MILLISECOND)
+        ? Math.max(delayNanos, MILLISECOND)
         : (long) Math.ceil(delayNanos / clockRate);
   }
 }

@@ -7,15 +7,16 @@ import java.util.function.LongSupplier;
 
 /** Runs tasks in submission order, each atomically, unless its process is paused or dead. */
 public final class SimulatedThread implements Scheduler {
-  private final World world;
+  private final SimulationEnvironment environment;
   private final SimulatedProcess process;
   private final LongSupplier latencyNanos;
   private final Deque<Runnable> tasks = new ArrayDeque<>();
   private boolean scheduled;
   private long stalledUntilNanos;
 
-  SimulatedThread(World world, SimulatedProcess process, LongSupplier latencyNanos) {
-    this.world = world;
+  SimulatedThread(
+      SimulationEnvironment environment, SimulatedProcess process, LongSupplier latencyNanos) {
+    this.environment = environment;
     this.process = process;
     this.latencyNanos = latencyNanos;
     process.addExitHandler(_ -> tasks.clear());
@@ -25,9 +26,9 @@ public final class SimulatedThread implements Scheduler {
     return process;
   }
 
-  /** Suspends only this thread until {@code worldNanos}. */
-  public void stallUntil(long worldNanos) {
-    stalledUntilNanos = Math.max(stalledUntilNanos, worldNanos);
+  /** Suspends only this thread until {@code simulationNanos}. */
+  public void stallUntil(long simulationNanos) {
+    stalledUntilNanos = Math.max(stalledUntilNanos, simulationNanos);
   }
 
   @Override
@@ -45,7 +46,7 @@ public final class SimulatedThread implements Scheduler {
 
   @Override
   public void schedule(long delayNanos, Runnable task) {
-    world.schedule(process.toWorldNanos(delayNanos), () -> dispatchEvent(task));
+    environment.schedule(process.toSimulationNanos(delayNanos), () -> dispatchEvent(task));
   }
 
   /** Like {@link #execute}, but runs the task at once if possible. Not callable from a task. */
@@ -60,7 +61,7 @@ public final class SimulatedThread implements Scheduler {
   private void scheduleNextTask() {
     if (!scheduled && !tasks.isEmpty()) {
       scheduled = true;
-      world.schedule(
+      environment.schedule(
           Math.max(0, getRemainingPauseNanos()) + latencyNanos.getAsLong(), this::runNextTask);
     }
   }
@@ -84,6 +85,6 @@ public final class SimulatedThread implements Scheduler {
   }
 
   private long getRemainingPauseNanos() {
-    return Math.max(stalledUntilNanos, process.getPausedUntilNanos()) - world.getTimeNanos();
+    return Math.max(stalledUntilNanos, process.getPausedUntilNanos()) - environment.getTimeNanos();
   }
 }

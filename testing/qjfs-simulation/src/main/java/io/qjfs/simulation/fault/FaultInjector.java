@@ -1,5 +1,8 @@
 package io.qjfs.simulation.fault;
 
+import static io.qjfs.simulation.environment.SimulationEnvironment.MICROSECOND;
+import static io.qjfs.simulation.environment.SimulationEnvironment.MILLISECOND;
+
 import io.qjfs.common.JournalId;
 import io.qjfs.journal.protocol.JournalIdentity;
 import io.qjfs.journal.storage.PersistentState;
@@ -10,7 +13,7 @@ import io.qjfs.simulation.cluster.Node;
 import io.qjfs.simulation.cluster.SimulatedCluster;
 import io.qjfs.simulation.environment.SimulatedDisk;
 import io.qjfs.simulation.environment.SimulatedProcess;
-import io.qjfs.simulation.environment.World;
+import io.qjfs.simulation.environment.SimulationEnvironment;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.HashMap;
@@ -31,22 +34,22 @@ public final class FaultInjector {
   public static final List<String> STORAGE_HOSTS = List.of("dn1", "dn2", "dn3", "dn4");
 
   private final SimulatedCluster cluster;
-  private final World world;
+  private final SimulationEnvironment environment;
   private final Map<JournalNode, SimulatedDisk> diskCopies = new HashMap<>();
 
   private final Set<JournalNode> foreignNodes = new HashSet<>();
 
   FaultInjector(SimulatedCluster cluster) {
     this.cluster = cluster;
-    this.world = cluster.getWorld();
+    this.environment = cluster.getEnvironment();
     for (JournalNode node : cluster.getJournalNodes()) {
       diskCopies.put(node, node.getDisk().copyDurable());
     }
   }
 
   void injectFault(FaultType type, Node node, long durationNanos) {
-    world.trace(
-        () -> "fault %s on %s for %d us".formatted(type, node, durationNanos / World.MICROSECOND));
+    environment.trace(
+        () -> "fault %s on %s for %d us".formatted(type, node, durationNanos / MICROSECOND));
     boolean injected =
         injectCommonFault(type, node, durationNanos)
             || (node instanceof JournalNode journalNode
@@ -54,9 +57,9 @@ public final class FaultInjector {
             || (node instanceof NamespaceNode namespaceNode
                 && injectNamespaceFault(type, namespaceNode, durationNanos));
     if (injected) {
-      world.countPath("fault." + type.name().toLowerCase(Locale.ROOT));
+      environment.countPath("fault." + type.name().toLowerCase(Locale.ROOT));
     }
-    JournalNode copied = world.drawElement(cluster.getJournalNodes());
+    JournalNode copied = environment.drawElement(cluster.getJournalNodes());
     if (!foreignNodes.contains(copied)) {
       diskCopies.put(copied, copied.getDisk().copyDurable());
     }
@@ -83,7 +86,7 @@ public final class FaultInjector {
               .toList();
       servers.stream()
           .filter(server -> findStoredId(server).filter(id -> !currentIds.contains(id)).isPresent())
-          .forEach(server -> server.replaceDisk(new SimulatedDisk(world)));
+          .forEach(server -> server.replaceDisk(new SimulatedDisk(environment)));
     }
   }
 
@@ -101,11 +104,12 @@ public final class FaultInjector {
     switch (type) {
       case KILL, POWER_LOSS -> restartNode(node, type == FaultType.POWER_LOSS, durationNanos);
       case KILL_ALL, POWER_LOSS_ALL -> {
-        for (Node each : world.drawBoolean(0.5) ? cluster.getNodes() : cluster.getJournalNodes()) {
+        for (Node each :
+            environment.drawBoolean(0.5) ? cluster.getNodes() : cluster.getJournalNodes()) {
           restartNode(
               each,
               type == FaultType.POWER_LOSS_ALL,
-              world.getRandom().nextLong(durationNanos / 2 + 1));
+              environment.getRandom().nextLong(durationNanos / 2 + 1));
         }
       }
       case PAUSE -> pauseNode(node, durationNanos);
@@ -113,7 +117,7 @@ public final class FaultInjector {
         pauseNode(node, durationNanos);
         changeClockRate(node, 0, durationNanos);
         if (node instanceof NamespaceNode server) {
-          server.pauseWatchdogUntil(world.getTimeNanos() + durationNanos);
+          server.pauseWatchdogUntil(environment.getTimeNanos() + durationNanos);
         }
       }
       case STOPPED_CLOCK -> changeClockRate(node, 0, durationNanos);
@@ -123,11 +127,12 @@ public final class FaultInjector {
               .getNetwork()
               .delayHost(
                   node.getId(),
-                  world.getRandom().nextLong(350 * World.MILLISECOND),
-                  world.getTimeNanos() + durationNanos);
+                  environment.getRandom().nextLong(350 * MILLISECOND),
+                  environment.getTimeNanos() + durationNanos);
       case ISOLATION -> partitionNodes(List.of(node), false, durationNanos);
       case PARTITION, ONE_WAY_PARTITION -> {
-        List<Node> side = cluster.getNodes().stream().filter(_ -> world.drawBoolean(0.5)).toList();
+        List<Node> side =
+            cluster.getNodes().stream().filter(_ -> environment.drawBoolean(0.5)).toList();
         partitionNodes(side, type == FaultType.ONE_WAY_PARTITION, durationNanos);
       }
       default -> {
@@ -138,7 +143,7 @@ public final class FaultInjector {
   }
 
   private boolean injectDiskFault(FaultType type, JournalNode node, long durationNanos) {
-    long untilNanos = world.getTimeNanos() + durationNanos;
+    long untilNanos = environment.getTimeNanos() + durationNanos;
     switch (type) {
       case FULL_DISK -> node.getDisk().setFullUntil(untilNanos);
       case FAILING_SYNC -> node.getDisk().setFailingUntil(untilNanos);
@@ -154,10 +159,10 @@ public final class FaultInjector {
   private void scheduleCrash(JournalNode node, long downtimeNanos) {
     node.getDisk()
         .scheduleCrash(
-            (int) world.drawLogUniform(1, 30),
+            (int) environment.drawLogUniform(1, 30),
             () -> {
-              restartNode(node, world.drawBoolean(0.5), downtimeNanos);
-              if (world.drawBoolean(0.3)) {
+              restartNode(node, environment.drawBoolean(0.5), downtimeNanos);
+              if (environment.drawBoolean(0.3)) {
                 // The next operations are those of the recovery.
                 scheduleCrash(node, downtimeNanos);
               }
@@ -171,7 +176,7 @@ public final class FaultInjector {
 
   private boolean injectDataLoss(FaultType type, JournalNode node, long durationNanos) {
     switch (type) {
-      case EMPTY_DISK -> node.replaceDisk(new SimulatedDisk(world));
+      case EMPTY_DISK -> node.replaceDisk(new SimulatedDisk(environment));
       case OLD_DISK -> node.replaceDisk(Objects.requireNonNull(diskCopies.get(node)).copyDurable());
       case SWITCHED_MACHINE -> node.switchMachine();
       case FORMATTED_DISK -> node.reformatDisk(0);
@@ -188,8 +193,8 @@ public final class FaultInjector {
         return false;
       }
     }
-    if (node.getProcess() == null || world.drawBoolean(0.5)) {
-      restartNode(node, world.drawBoolean(0.5), durationNanos);
+    if (node.getProcess() == null || environment.drawBoolean(0.5)) {
+      restartNode(node, environment.drawBoolean(0.5), durationNanos);
     }
     return true;
   }
@@ -199,17 +204,17 @@ public final class FaultInjector {
     foreignNodes.add(node);
     node.replaceDisk(ForeignDisks.createDisk(cluster));
     node.start();
-    world.schedule(
+    environment.schedule(
         durationNanos,
         () -> {
           foreignNodes.remove(node);
-          node.replaceDisk(new SimulatedDisk(world));
+          node.replaceDisk(new SimulatedDisk(environment));
           node.start();
         });
   }
 
   private boolean injectNamespaceFault(FaultType type, NamespaceNode node, long durationNanos) {
-    long untilNanos = world.getTimeNanos() + durationNanos;
+    long untilNanos = environment.getTimeNanos() + durationNanos;
     switch (type) {
       case PAUSE_WITH_RESETS -> pauseWithResets(node, durationNanos);
       case STALLED_SEQUENCER -> node.stallSequencerUntil(untilNanos);
@@ -219,11 +224,13 @@ public final class FaultInjector {
               host -> cluster.getNetwork().blockRoute(host, node.getId(), untilNanos));
       case CLIENT_PARTITION -> {
         List<String> hosts =
-            world.drawBoolean(0.5) ? CLIENT_HOSTS : List.of(world.drawElement(STORAGE_HOSTS));
+            environment.drawBoolean(0.5)
+                ? CLIENT_HOSTS
+                : List.of(environment.drawElement(STORAGE_HOSTS));
         partitionHosts(node, hosts, untilNanos);
       }
       case PARTIAL_CLIENT_PARTITION ->
-          partitionHosts(node, List.of(world.drawElement(CLIENT_HOSTS)), untilNanos);
+          partitionHosts(node, List.of(environment.drawElement(CLIENT_HOSTS)), untilNanos);
       case EMPTY_DISK -> {
         restartNode(node, true, durationNanos);
         cluster.getWorkload().wipeServer(node);
@@ -237,7 +244,7 @@ public final class FaultInjector {
 
   /** Blocks the replies of {@code node} to {@code hosts}, and possibly their requests. */
   private void partitionHosts(Node node, List<String> hosts, long untilNanos) {
-    boolean blocksRequests = world.drawBoolean(0.5);
+    boolean blocksRequests = environment.drawBoolean(0.5);
     for (String host : hosts) {
       cluster.getNetwork().blockRoute(node.getId(), host, untilNanos);
       if (blocksRequests) {
@@ -252,13 +259,13 @@ public final class FaultInjector {
     } else {
       node.kill();
     }
-    world.schedule(downtimeNanos, node::start);
+    environment.schedule(downtimeNanos, node::start);
   }
 
   private void pauseNode(Node node, long durationNanos) {
     SimulatedProcess process = node.getProcess();
     if (process != null) {
-      process.pauseUntil(world.getTimeNanos() + durationNanos);
+      process.pauseUntil(environment.getTimeNanos() + durationNanos);
     }
   }
 
@@ -267,8 +274,8 @@ public final class FaultInjector {
     pauseNode(node, durationNanos);
     SimulatedProcess process = node.getProcess();
     if (process != null) {
-      long delayNanos = world.drawLogUniform(World.MILLISECOND, 500 * World.MILLISECOND);
-      world.schedule(Math.min(delayNanos, durationNanos), process::resetConnections);
+      long delayNanos = environment.drawLogUniform(MILLISECOND, 500 * MILLISECOND);
+      environment.schedule(Math.min(delayNanos, durationNanos), process::resetConnections);
     }
   }
 
@@ -276,12 +283,12 @@ public final class FaultInjector {
     SimulatedProcess process = node.getProcess();
     if (process != null) {
       process.setClockRate(rate);
-      world.schedule(durationNanos, () -> process.setClockRate(1));
+      environment.schedule(durationNanos, () -> process.setClockRate(1));
     }
   }
 
   private void partitionNodes(List<Node> side, boolean oneWay, long durationNanos) {
-    long untilNanos = world.getTimeNanos() + durationNanos;
+    long untilNanos = environment.getTimeNanos() + durationNanos;
     List<Node> otherSide = cluster.getNodes();
     otherSide.removeAll(side);
     for (Node source : side) {

@@ -1,11 +1,15 @@
 package io.qjfs.simulation.fault;
 
+import static io.qjfs.simulation.environment.SimulationEnvironment.MICROSECOND;
+import static io.qjfs.simulation.environment.SimulationEnvironment.MILLISECOND;
+import static io.qjfs.simulation.environment.SimulationEnvironment.SECOND;
+
 import io.qjfs.journal.protocol.Message;
 import io.qjfs.simulation.cluster.ClusterObserver;
 import io.qjfs.simulation.cluster.JournalConnection;
 import io.qjfs.simulation.cluster.Node;
 import io.qjfs.simulation.cluster.SimulatedCluster;
-import io.qjfs.simulation.environment.World;
+import io.qjfs.simulation.environment.SimulationEnvironment;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -28,7 +32,7 @@ public final class FaultSchedule implements ClusterObserver {
   }
 
   private final SimulatedCluster cluster;
-  private final World world;
+  private final SimulationEnvironment environment;
   private final FaultInjector injector;
   private final long endNanos;
   private final List<FaultType> faultTypes;
@@ -39,14 +43,15 @@ public final class FaultSchedule implements ClusterObserver {
 
   private FaultSchedule(SimulatedCluster cluster, long durationNanos) {
     this.cluster = cluster;
-    world = cluster.getWorld();
+    environment = cluster.getEnvironment();
     injector = new FaultInjector(cluster);
-    endNanos = world.getTimeNanos() + durationNanos;
+    endNanos = environment.getTimeNanos() + durationNanos;
     faultTypes =
-        drawWeightedSubset(List.of(FaultType.values()), world.getRandom().nextDouble(0.15, 0.8));
+        drawWeightedSubset(
+            List.of(FaultType.values()), environment.getRandom().nextDouble(0.15, 0.8));
     messageFaults = drawWeightedSubset(List.of(MessageFault.values()), 0.6);
-    meanIntervalNanos = world.drawLogUniform(30 * World.MILLISECOND, World.SECOND);
-    maxDurationNanos = world.drawLogUniform(500 * World.MILLISECOND, 6 * World.SECOND);
+    meanIntervalNanos = environment.drawLogUniform(30 * MILLISECOND, SECOND);
+    maxDurationNanos = environment.drawLogUniform(500 * MILLISECOND, 6 * SECOND);
   }
 
   /** Runs the cluster for {@code durationNanos} with faults, all of which end by then. */
@@ -54,41 +59,42 @@ public final class FaultSchedule implements ClusterObserver {
     FaultSchedule schedule = new FaultSchedule(cluster, durationNanos);
     cluster.addObserver(schedule);
     schedule.scheduleNextFault();
-    cluster.getWorld().runFor(durationNanos);
+    cluster.getEnvironment().runFor(durationNanos);
     schedule.injector.endFaults();
   }
 
   private <T> List<T> drawWeightedSubset(List<T> values, double probability) {
-    List<T> subset = new ArrayList<>(List.of(world.drawElement(values)));
+    List<T> subset = new ArrayList<>(List.of(environment.drawElement(values)));
     for (T value : values) {
-      if (world.drawBoolean(probability)) {
-        subset.addAll(Collections.nCopies((int) world.drawLogUniform(1, 10), value));
+      if (environment.drawBoolean(probability)) {
+        subset.addAll(Collections.nCopies((int) environment.drawLogUniform(1, 10), value));
       }
     }
     return subset;
   }
 
   private void scheduleNextFault() {
-    world.schedule(
-        world.getRandom().nextLong(2 * meanIntervalNanos),
+    environment.schedule(
+        environment.getRandom().nextLong(2 * meanIntervalNanos),
         () -> {
-          if (world.getTimeNanos() < endNanos) {
-            injectFault(world.drawElement(cluster.getNodes()));
+          if (environment.getTimeNanos() < endNanos) {
+            injectFault(environment.drawElement(cluster.getNodes()));
             scheduleNextFault();
           }
         });
   }
 
   private void injectFault(Node node) {
-    if (world.getTimeNanos() < endNanos) {
-      injector.injectFault(world.drawElement(faultTypes), node, drawDuration());
+    if (environment.getTimeNanos() < endNanos) {
+      injector.injectFault(environment.drawElement(faultTypes), node, drawDuration());
     }
   }
 
   private long drawDuration() {
-    long minimumNanos = world.drawBoolean(0.5) ? 200 * World.MICROSECOND : 200 * World.MILLISECOND;
+    long minimumNanos = environment.drawBoolean(0.5) ? 200 * MICROSECOND : 200 * MILLISECOND;
     return Math.min(
-        world.drawLogUniform(minimumNanos, maxDurationNanos), endNanos - world.getTimeNanos());
+        environment.drawLogUniform(minimumNanos, maxDurationNanos),
+        endNanos - environment.getTimeNanos());
   }
 
   @Override
@@ -96,18 +102,18 @@ public final class FaultSchedule implements ClusterObserver {
     double probability =
         triggerProbabilities.computeIfAbsent(
             message.getClass(), _ -> drawTriggerProbability(message));
-    if (world.getTimeNanos() >= endNanos || !world.drawBoolean(probability)) {
+    if (environment.getTimeNanos() >= endNanos || !environment.drawBoolean(probability)) {
       return;
     }
-    MessageFault fault = world.drawElement(messageFaults);
-    world.trace(() -> "message fault " + fault);
-    world.countPath("message." + fault.name().toLowerCase(Locale.ROOT));
+    MessageFault fault = environment.drawElement(messageFaults);
+    environment.trace(() -> "message fault " + fault);
+    environment.countPath("message." + fault.name().toLowerCase(Locale.ROOT));
     switch (fault) {
       case NODE_FAULT -> {
-        Node node = world.drawBoolean(0.5) ? connection.getSender() : connection.getReceiver();
-        world.schedule(
-            world.drawLogUniform(World.MICROSECOND, 10 * World.MILLISECOND),
-            () -> injectFault(node));
+        Node node =
+            environment.drawBoolean(0.5) ? connection.getSender() : connection.getReceiver();
+        environment.schedule(
+            environment.drawLogUniform(MICROSECOND, 10 * MILLISECOND), () -> injectFault(node));
       }
       case DELAY ->
           cluster
@@ -115,13 +121,13 @@ public final class FaultSchedule implements ClusterObserver {
               .blockRoute(
                   connection.getSender().getId(),
                   connection.getReceiver().getId(),
-                  world.getTimeNanos() + drawDuration());
+                  environment.getTimeNanos() + drawDuration());
       case LOSS -> {
         connection.setNextCopyCount(0);
-        world.schedule(drawDuration(), connection::resetConnection);
+        environment.schedule(drawDuration(), connection::resetConnection);
       }
       case DUPLICATE -> connection.setNextCopyCount(2);
-      case RESET -> world.schedule(0, connection::resetConnection);
+      case RESET -> environment.schedule(0, connection::resetConnection);
     }
   }
 
@@ -141,6 +147,6 @@ public final class FaultSchedule implements ClusterObserver {
           case Message.Append _, Message.Synced _, Message.Fetch _, Message.Fetched _ -> 0.02;
           default -> 0.003;
         };
-    return world.drawBoolean(0.4) ? world.getRandom().nextDouble(maximum) : 0;
+    return environment.drawBoolean(0.4) ? environment.getRandom().nextDouble(maximum) : 0;
   }
 }

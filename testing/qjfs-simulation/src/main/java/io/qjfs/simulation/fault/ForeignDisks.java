@@ -10,7 +10,7 @@ import io.qjfs.simulation.cluster.NamespaceNode;
 import io.qjfs.simulation.cluster.Node;
 import io.qjfs.simulation.cluster.SimulatedCluster;
 import io.qjfs.simulation.environment.SimulatedDisk;
-import io.qjfs.simulation.environment.World;
+import io.qjfs.simulation.environment.SimulationEnvironment;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -20,15 +20,15 @@ final class ForeignDisks {
   private ForeignDisks() {}
 
   static SimulatedDisk createDisk(SimulatedCluster cluster) {
-    World world = cluster.getWorld();
-    SimulatedDisk disk = new SimulatedDisk(world);
+    SimulationEnvironment environment = cluster.getEnvironment();
+    SimulatedDisk disk = new SimulatedDisk(environment);
     var identity =
         new JournalIdentity(
-            NamespaceNode.FORMATTED_ID.assignNonce(world.getRandom()),
+            NamespaceNode.FORMATTED_ID.assignNonce(environment.getRandom()),
             cluster.getJournalNodes().stream().map(Node::getId).toList());
-    long epoch = world.drawLogUniform(1, 100);
+    long epoch = environment.drawLogUniform(1, 100);
     Batch batch =
-        Batch.encode(epoch, 1, (int) world.drawLogUniform(1, 1_000), ByteBuffer.allocate(8));
+        Batch.encode(epoch, 1, (int) environment.drawLogUniform(1, 1_000), ByteBuffer.allocate(8));
     try (LogFiles files = new LogFiles(disk, SimulatedCluster.CLUSTER_ID)) {
       EpochHistory history = files.recoverLog().state().history().withBatch(batch);
       files.startSegment(1, false);

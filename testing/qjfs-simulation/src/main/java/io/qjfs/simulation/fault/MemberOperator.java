@@ -1,5 +1,7 @@
 package io.qjfs.simulation.fault;
 
+import static io.qjfs.simulation.environment.SimulationEnvironment.MILLISECOND;
+
 import io.qjfs.journal.JournalClient;
 import io.qjfs.journal.JournalStatus;
 import io.qjfs.journal.MemberChange;
@@ -9,7 +11,7 @@ import io.qjfs.simulation.cluster.MemberLists;
 import io.qjfs.simulation.cluster.NamespaceNode;
 import io.qjfs.simulation.cluster.Node;
 import io.qjfs.simulation.cluster.SimulatedCluster;
-import io.qjfs.simulation.environment.World;
+import io.qjfs.simulation.environment.SimulationEnvironment;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -19,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class MemberOperator {
   private final SimulatedCluster cluster;
-  private final World world;
+  private final SimulationEnvironment environment;
   private final MemberLists lists;
   private final int minMemberCount;
   private final long maxPollNanos;
@@ -34,16 +36,17 @@ public final class MemberOperator {
 
   public MemberOperator(SimulatedCluster cluster) {
     this.cluster = cluster;
-    world = cluster.getWorld();
+    environment = cluster.getEnvironment();
     lists = cluster.getMemberLists();
-    minMemberCount = world.drawBoolean(0.3) ? 2 : 3;
-    maxPollNanos = world.drawLogUniform(2 * World.MILLISECOND, 100 * World.MILLISECOND);
-    abandonProbability = world.drawBoolean(0.5) ? world.getRandom().nextDouble(0.1) : 0;
-    outdatedNode = world.drawBoolean(0.4) ? world.drawElement(cluster.getNamespaceNodes()) : null;
+    minMemberCount = environment.drawBoolean(0.3) ? 2 : 3;
+    maxPollNanos = environment.drawLogUniform(2 * MILLISECOND, 100 * MILLISECOND);
+    abandonProbability = environment.drawBoolean(0.5) ? environment.getRandom().nextDouble(0.1) : 0;
+    outdatedNode =
+        environment.drawBoolean(0.4) ? environment.drawElement(cluster.getNamespaceNodes()) : null;
   }
 
   public void start() {
-    world.schedule(world.getRandom().nextLong(maxPollNanos), this::pollActives);
+    environment.schedule(environment.getRandom().nextLong(maxPollNanos), this::pollActives);
   }
 
   /** Starts no more changes, and gives every server the whole configuration. */
@@ -64,8 +67,8 @@ public final class MemberOperator {
     if (current == null) {
       return;
     }
-    if (isConfigured && !isFinishing && world.drawBoolean(abandonProbability)) {
-      world.countPath("members.abandoned");
+    if (isConfigured && !isFinishing && environment.drawBoolean(abandonProbability)) {
+      environment.countPath("members.abandoned");
       change = drawChange();
     }
     for (NamespaceNode node : cluster.getNamespaceNodes()) {
@@ -88,12 +91,12 @@ public final class MemberOperator {
         || !lists.isMinority(target, JournalNode::hasLostData)) {
       return;
     }
-    String obstacle =
+    String waitReason =
         client.changeMembers(
             requested, cluster.findCheckpointCopies().orElseThrow().collectCopies(node, requested));
-    world.trace(() -> "%s on %s: %s".formatted(requested, node, obstacle));
-    if (obstacle == null && requested.equals(change)) {
-      world.countPath("members.committed");
+    environment.trace(() -> "%s on %s: %s".formatted(requested, node, waitReason));
+    if (waitReason == null && requested.equals(change)) {
+      environment.countPath("members.committed");
       lists.recordCommit(status.epoch());
       if (!isConfigured) {
         isConfigured = true;
@@ -115,7 +118,7 @@ public final class MemberOperator {
 
   private MemberChange drawChange() {
     Membership latest = lists.getLatest();
-    return world.drawElement(
+    return environment.drawElement(
         cluster.getJournalNodes().stream()
             .map(node -> new MemberChange(node.getId(), !latest.containsServer(node.getId())))
             .filter(drawn -> drawn.applyTo(latest.memberIds()).size() >= minMemberCount)

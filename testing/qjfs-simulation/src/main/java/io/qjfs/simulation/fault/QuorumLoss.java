@@ -1,5 +1,8 @@
 package io.qjfs.simulation.fault;
 
+import static io.qjfs.simulation.environment.SimulationEnvironment.MILLISECOND;
+import static io.qjfs.simulation.environment.SimulationEnvironment.SECOND;
+
 import io.qjfs.common.Epochs;
 import io.qjfs.common.JournalId;
 import io.qjfs.journal.JournalStatus;
@@ -10,7 +13,7 @@ import io.qjfs.simulation.cluster.NamespaceNode;
 import io.qjfs.simulation.cluster.Node;
 import io.qjfs.simulation.cluster.SimulatedCluster;
 import io.qjfs.simulation.environment.SimulatedDisk;
-import io.qjfs.simulation.environment.World;
+import io.qjfs.simulation.environment.SimulationEnvironment;
 import io.qjfs.simulation.invariant.Durability;
 import io.qjfs.simulation.journal.JournalWorkload;
 import java.util.ArrayList;
@@ -35,7 +38,7 @@ public final class QuorumLoss {
   private static final int COPY_STEP_EDITS = 2_000;
 
   private final SimulatedCluster cluster;
-  private final World world;
+  private final SimulationEnvironment environment;
   private final Durability durability;
   private final List<Node> excludedNodes = new ArrayList<>();
 
@@ -47,7 +50,7 @@ public final class QuorumLoss {
 
   public QuorumLoss(SimulatedCluster cluster, Durability durability) {
     this.cluster = cluster;
-    this.world = cluster.getWorld();
+    this.environment = cluster.getEnvironment();
     this.durability = durability;
   }
 
@@ -66,16 +69,16 @@ public final class QuorumLoss {
    */
   public void runWithDataLoss(ToLongFunction<NamespaceNode> checkpointWriter) {
     List<JournalNode> servers = waitForIntactServers();
-    int excludedCount = world.getRandom().nextInt(cluster.getMajority());
+    int excludedCount = environment.getRandom().nextInt(cluster.getMajority());
     servers.subList(0, excludedCount).forEach(this::excludeNode);
-    if (world.drawBoolean(0.6)) {
-      excludeNode(world.drawElement(cluster.getNamespaceNodes()));
+    if (environment.drawBoolean(0.6)) {
+      excludeNode(environment.drawElement(cluster.getNamespaceNodes()));
     }
     List<JournalNode> remaining = servers.subList(excludedCount, servers.size());
     int emptyCount =
-        world.drawBoolean(0.5)
+        environment.drawBoolean(0.5)
             ? remaining.size()
-            : world
+            : environment
                 .getRandom()
                 .nextInt(excludedCount == 0 ? cluster.getMajority() : 0, remaining.size());
     LogPosition survivingEnd =
@@ -100,17 +103,19 @@ public final class QuorumLoss {
     for (JournalNode server : waitForIntactServers()) {
       oldDisks.put(
           server,
-          world.drawBoolean(0.5) ? server.getDisk().copyDurable() : new SimulatedDisk(world));
+          environment.drawBoolean(0.5)
+              ? server.getDisk().copyDurable()
+              : new SimulatedDisk(environment));
     }
     runWithDataLoss(workload::writeCheckpoint);
 
-    world.countPath("fault.forgotten_rollback");
+    environment.countPath("fault.forgotten_rollback");
     List<JournalNode> servers = waitForIntactServers();
     abandonedServers.addAll(
-        servers.subList(0, world.getRandom().nextInt(1, cluster.getMajority())));
+        servers.subList(0, environment.getRandom().nextInt(1, cluster.getMajority())));
     abandonedServers.forEach(this::excludeNode);
-    if (world.drawBoolean(0.7)) {
-      excludeNode(world.drawElement(cluster.getNamespaceNodes()));
+    if (environment.drawBoolean(0.7)) {
+      excludeNode(environment.drawElement(cluster.getNamespaceNodes()));
     }
     List<Node> remaining =
         cluster.getNodes().stream().filter(node -> !excludedNodes.contains(node)).toList();
@@ -151,7 +156,7 @@ public final class QuorumLoss {
                 ? null
                 : "a journal server is not intact");
     journalId = findActive().orElseThrow().getJournalId();
-    Collections.shuffle(servers, world.getRandom());
+    Collections.shuffle(servers, environment.getRandom());
     return servers;
   }
 
@@ -177,15 +182,14 @@ public final class QuorumLoss {
   }
 
   private void forceClaims(ToLongFunction<NamespaceNode> checkpointWriter) {
-    world.countPath("fault.quorum_loss");
+    environment.countPath("fault.quorum_loss");
     cluster.getNamespaceNodes().stream()
-        .filter(_ -> world.drawBoolean(0.6))
+        .filter(_ -> environment.drawBoolean(0.6))
         .forEach(this::rebootNode);
     long incarnation = durability.getCommitted().getIncarnation();
     isOperatorActive = true;
     scheduleOperator(incarnation, checkpointWriter);
-    FaultSchedule.runWithFaults(
-        cluster, world.getRandom().nextLong(World.SECOND, 6 * World.SECOND));
+    FaultSchedule.runWithFaults(cluster, environment.getRandom().nextLong(SECOND, 6 * SECOND));
     waitForLogCopies();
     cluster.runUntil(() -> isOperatorActive ? "no forced claim succeeds" : null);
   }
@@ -219,15 +223,15 @@ public final class QuorumLoss {
   }
 
   private void scheduleOperator(long incarnation, ToLongFunction<NamespaceNode> checkpointWriter) {
-    world.schedule(
-        world.drawLogUniform(10 * World.MILLISECOND, World.SECOND),
+    environment.schedule(
+        environment.drawLogUniform(10 * MILLISECOND, SECOND),
         () -> {
           if (durability.getCommitted().getIncarnation() > incarnation) {
             excludedNodes.forEach(node -> setIsolated(node, false));
             excludedNodes.clear();
             isOperatorActive = false;
           } else {
-            forceClaim(world.drawElement(cluster.getNamespaceNodes()), checkpointWriter);
+            forceClaim(environment.drawElement(cluster.getNamespaceNodes()), checkpointWriter);
             scheduleOperator(incarnation, checkpointWriter);
           }
         });
@@ -265,7 +269,7 @@ public final class QuorumLoss {
   }
 
   private void excludeNode(Node node) {
-    world.trace(() -> node + " is excluded");
+    environment.trace(() -> node + " is excluded");
     excludedNodes.add(node);
     setIsolated(node, true);
   }
@@ -286,13 +290,13 @@ public final class QuorumLoss {
   }
 
   private void emptyDisk(JournalNode server) {
-    server.replaceDisk(new SimulatedDisk(world));
+    server.replaceDisk(new SimulatedDisk(environment));
     rebootNode(server);
   }
 
   private void rebootNode(Node node) {
     node.cutPower();
-    world.schedule(world.drawLogUniform(World.MILLISECOND, World.SECOND), node::start);
+    environment.schedule(environment.drawLogUniform(MILLISECOND, SECOND), node::start);
   }
 
   private static LogPosition getLogEnd(JournalNode server) {

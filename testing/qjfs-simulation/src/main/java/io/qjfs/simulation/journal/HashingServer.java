@@ -1,5 +1,7 @@
 package io.qjfs.simulation.journal;
 
+import static io.qjfs.simulation.environment.SimulationEnvironment.SECOND;
+
 import io.qjfs.journal.JournalClient;
 import io.qjfs.journal.JournalListener;
 import io.qjfs.journal.protocol.Batch;
@@ -9,7 +11,7 @@ import io.qjfs.server.checkpoint.CheckpointRequirement;
 import io.qjfs.simulation.cluster.NamespaceNode;
 import io.qjfs.simulation.environment.SimulatedProcess;
 import io.qjfs.simulation.environment.SimulatedThread;
-import io.qjfs.simulation.environment.World;
+import io.qjfs.simulation.environment.SimulationEnvironment;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -27,7 +29,7 @@ final class HashingServer implements JournalListener {
   }
 
   private final JournalWorkload workload;
-  private final World world;
+  private final SimulationEnvironment environment;
   private final NamespaceNode node;
   private final SimulatedThread sequencer;
   private final SimulatedThread journalThread;
@@ -39,7 +41,7 @@ final class HashingServer implements JournalListener {
 
   HashingServer(JournalWorkload workload, NamespaceNode node, SimulatedProcess process) {
     this.workload = workload;
-    this.world = workload.world;
+    this.environment = workload.environment;
     this.node = node;
     this.sequencer = process.createThread();
     this.journalThread = process.createThread();
@@ -61,7 +63,7 @@ final class HashingServer implements JournalListener {
 
   private void generateCalls() {
     sequencer.schedule(
-        world.getRandom().nextLong(workload.maxCallIntervalNanos), this::generateCalls);
+        environment.getRandom().nextLong(workload.maxCallIntervalNanos), this::generateCalls);
     node.callClient(JournalClient::reportProgress);
     workload.checkpoints.purgeJournal(node);
     if (!workload.loadRunning) {
@@ -72,7 +74,7 @@ final class HashingServer implements JournalListener {
     }
     long epoch = activeEpoch;
     if (epoch > 0) {
-      for (long remaining = world.drawLogUniform(1, 6); remaining > 0; remaining--) {
+      for (long remaining = environment.drawLogUniform(1, 6); remaining > 0; remaining--) {
         appendBatch(epoch);
       }
       long requestSequence = ++lastSequence;
@@ -94,9 +96,9 @@ final class HashingServer implements JournalListener {
 
   private void appendBatch(long epoch) {
     if (uncommitted.size() < MAX_UNCOMMITTED_BATCHES) {
-      byte[] payload = new byte[(int) world.drawLogUniform(8, 300)];
-      world.getRandom().nextBytes(payload);
-      int editCount = world.getRandom().nextInt(1, 4);
+      byte[] payload = new byte[(int) environment.drawLogUniform(8, 300)];
+      environment.getRandom().nextBytes(payload);
+      int editCount = environment.getRandom().nextInt(1, 4);
       Version latest = uncommitted.isEmpty() ? committed : uncommitted.getLast();
       uncommitted.add(latest.applyBatch(latest.txid() + editCount, ByteBuffer.wrap(payload)));
       node.callClient(
@@ -172,7 +174,7 @@ final class HashingServer implements JournalListener {
   public void onRolledBack(Rollback rollback) {
     // The answer may have been in flight while its incarnation was forgotten.
     if (workload.checkpoints.isHidden(rollback.getCommitPosition())) {
-      sequencer.schedule(World.SECOND, () -> onRolledBack(rollback));
+      sequencer.schedule(SECOND, () -> onRolledBack(rollback));
       return;
     }
     workload.checkpoints.fetchCheckpoint(node, CheckpointRequirement.createAfterRollback(rollback));

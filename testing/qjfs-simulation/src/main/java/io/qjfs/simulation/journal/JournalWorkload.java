@@ -1,11 +1,13 @@
 package io.qjfs.simulation.journal;
 
+import static io.qjfs.simulation.environment.SimulationEnvironment.MILLISECOND;
+
 import io.qjfs.simulation.cluster.CheckpointStore;
 import io.qjfs.simulation.cluster.NamespaceNode;
 import io.qjfs.simulation.cluster.SimulatedCluster;
 import io.qjfs.simulation.cluster.Workload;
 import io.qjfs.simulation.environment.SimulatedProcess;
-import io.qjfs.simulation.environment.World;
+import io.qjfs.simulation.environment.SimulationEnvironment;
 import io.qjfs.simulation.invariant.Invariants;
 import io.qjfs.simulation.invariant.SameNamespace;
 import java.util.HashMap;
@@ -15,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs a {@link HashingServer} on each namespace server. */
 public final class JournalWorkload implements Workload {
-  final World world;
+  final SimulationEnvironment environment;
   final SameNamespace sameNamespace;
   final long maxCallIntervalNanos;
   final boolean hasStandbyReads;
@@ -28,10 +30,10 @@ public final class JournalWorkload implements Workload {
   long acknowledgedCount;
 
   public JournalWorkload(SimulatedCluster cluster, Invariants invariants) {
-    world = cluster.getWorld();
+    environment = cluster.getEnvironment();
     sameNamespace = invariants.sameNamespace();
-    maxCallIntervalNanos = world.drawLogUniform(20 * World.MILLISECOND, 300 * World.MILLISECOND);
-    hasStandbyReads = world.drawBoolean(0.6);
+    maxCallIntervalNanos = environment.drawLogUniform(20 * MILLISECOND, 300 * MILLISECOND);
+    hasStandbyReads = environment.drawBoolean(0.6);
     checkpoints = new CheckpointStore<>(cluster, 0L);
   }
 

@@ -33,7 +33,7 @@ record Checkpoint(List<Chunk> chunks) {
       edit.setFeatureLevel(level);
       store.apply(edit.getPrimitives());
       store.sealVersion(0);
-      store.publish(0);
+      store.publishVersion(0);
     }
     try (var state = new ReplicatedState(store, new RetryTable(new RetryLimits(2, 2, 1)))) {
       return writeSnapshot(state.pinSnapshot());

@@ -107,7 +107,7 @@ final class FeatureClient {
     ExactlyOnce.checkSuccess(reply.error() == null || reply.isPermittedFailure(), reply);
     Outcome outcome = reply.isPermittedFailure() ? Outcome.ABANDON : step.handler().apply(reply);
     if (outcome == Outcome.NEXT) {
-      workload.world.countPath("method." + steps.remove().method());
+      workload.environment.countPath("method." + steps.remove().method());
     } else if (outcome == Outcome.ABANDON) {
       steps.clear();
     }

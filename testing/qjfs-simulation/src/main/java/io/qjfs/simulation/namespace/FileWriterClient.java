@@ -1,6 +1,7 @@
 package io.qjfs.simulation.namespace;
 
-import io.qjfs.simulation.environment.World;
+import static io.qjfs.simulation.environment.SimulationEnvironment.SECOND;
+
 import io.qjfs.simulation.invariant.ExactlyOnce;
 import java.util.function.Function;
 import org.apache.hadoop.hdfs.protocol.proto.AclProtos.FsPermissionProto;
@@ -51,7 +52,7 @@ final class FileWriterClient {
     switch (step) {
       case CREATE -> {
         path = "/" + name + "/" + fileCount++;
-        replication = workload.world.getRandom().nextInt(1, 4);
+        replication = workload.environment.getRandom().nextInt(1, 4);
         sendChange(
             "create", buildCreateRequest(path, name, replication), _ -> Step.ADD_BLOCK, onDone);
       }
@@ -114,7 +115,7 @@ final class FileWriterClient {
   }
 
   private void changeClosedFile(Runnable onDone) {
-    if (workload.world.drawBoolean(DELETE_PROBABILITY)) {
+    if (workload.environment.drawBoolean(DELETE_PROBABILITY)) {
       workload.invariants.storageFencing().removeLiveBlock(block.getBlockId());
       sendChange(
           "delete",
@@ -128,13 +129,13 @@ final class FileWriterClient {
       return;
     }
     // With a replication of 1, any two deletions that ignore each other lose the block.
-    replication = replication == 1 ? workload.world.getRandom().nextInt(2, 4) : 1;
-    long repairNanos = workload.world.getRandom().nextLong(2 * World.SECOND);
+    replication = replication == 1 ? workload.environment.getRandom().nextInt(2, 4) : 1;
+    long repairNanos = workload.environment.getRandom().nextLong(2 * SECOND);
     sendChange(
         "setReplication",
         SetReplicationRequestProto.newBuilder().setSrc(path).setReplication(replication),
         _ -> Step.CLOSED,
-        () -> workload.world.schedule(repairNanos, onDone));
+        () -> workload.environment.schedule(repairNanos, onDone));
   }
 
   private void sendChange(

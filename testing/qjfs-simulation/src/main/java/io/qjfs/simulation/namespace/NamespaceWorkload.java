@@ -1,5 +1,8 @@
 package io.qjfs.simulation.namespace;
 
+import static io.qjfs.simulation.environment.SimulationEnvironment.MILLISECOND;
+import static io.qjfs.simulation.environment.SimulationEnvironment.SECOND;
+
 import io.qjfs.common.FeatureLevel;
 import io.qjfs.common.JournalId;
 import io.qjfs.server.retry.RetryLimits;
@@ -9,7 +12,7 @@ import io.qjfs.simulation.cluster.SimulatedCluster;
 import io.qjfs.simulation.cluster.Workload;
 import io.qjfs.simulation.environment.SimulatedProcess;
 import io.qjfs.simulation.environment.SimulatedThread;
-import io.qjfs.simulation.environment.World;
+import io.qjfs.simulation.environment.SimulationEnvironment;
 import io.qjfs.simulation.fault.FaultInjector;
 import io.qjfs.simulation.invariant.Invariants;
 import java.util.ArrayList;
@@ -33,10 +36,10 @@ public final class NamespaceWorkload implements Workload {
   private static final int DIRECTORY_COUNT = 2;
   private static final int FILE_WRITER_COUNT = 4;
   private static final double COPY_PROBABILITY = 0.7;
-  private static final long COPY_TIMEOUT_NANOS = World.SECOND;
+  private static final long COPY_TIMEOUT_NANOS = SECOND;
 
   final SimulatedCluster cluster;
-  final World world;
+  final SimulationEnvironment environment;
   final Invariants invariants;
   final CheckpointStore<Checkpoint> checkpoints;
   final TailedBatches tailedBatches = new TailedBatches();
@@ -65,18 +68,20 @@ public final class NamespaceWorkload implements Workload {
 
   private NamespaceWorkload(SimulatedCluster cluster, Invariants invariants) {
     this.cluster = cluster;
-    this.world = cluster.getWorld();
+    this.environment = cluster.getEnvironment();
     this.invariants = invariants;
-    hasStandbyReads = world.drawBoolean(0.5);
-    hasLatestLevel = world.drawBoolean(0.75);
-    hasSnapshots = hasLatestLevel && world.drawBoolean(0.55);
+    hasStandbyReads = environment.drawBoolean(0.5);
+    hasLatestLevel = environment.drawBoolean(0.75);
+    hasSnapshots = hasLatestLevel && environment.drawBoolean(0.55);
     checkpoints =
         new CheckpointStore<>(cluster, hasLatestLevel ? UPGRADED_CHECKPOINT : EMPTY_CHECKPOINT);
     cluster.addObserver(tailedBatches);
     retryLimits =
         new RetryLimits(
-            (int) world.drawLogUniform(8, 1024), 64, RetryLimits.DEFAULT.clientExpiryMillis());
-    maxCallIntervalNanos = world.drawLogUniform(50 * World.MILLISECOND, 400 * World.MILLISECOND);
+            (int) environment.drawLogUniform(8, 1024),
+            64,
+            RetryLimits.DEFAULT.clientExpiryMillis());
+    maxCallIntervalNanos = environment.drawLogUniform(50 * MILLISECOND, 400 * MILLISECOND);
   }
 
   /** Creates the workload and starts its clients and storage nodes. */
@@ -116,8 +121,8 @@ public final class NamespaceWorkload implements Workload {
   private void restartPeriodically(SimulatedStorageNode node) {
     if (loadRunning && hasStorageFaults) {
       node.restart();
-      world.schedule(
-          world.getRandom().nextLong(60 * World.SECOND), () -> restartPeriodically(node));
+      environment.schedule(
+          environment.getRandom().nextLong(60 * SECOND), () -> restartPeriodically(node));
     }
   }
 
@@ -125,8 +130,8 @@ public final class NamespaceWorkload implements Workload {
   private void runClient(Consumer<Runnable> operation) {
     if (loadRunning) {
       runningClientCount++;
-      world.schedule(
-          world.getRandom().nextLong(maxCallIntervalNanos),
+      environment.schedule(
+          environment.getRandom().nextLong(maxCallIntervalNanos),
           () ->
               operation.accept(
                   () -> {
@@ -148,7 +153,8 @@ public final class NamespaceWorkload implements Workload {
         .exactlyOnce()
         .checkReply(
             changeIndex, reply.toString(), laterChangeCount > retryLimits.maxOutcomeCount());
-    world.countPath(reply.isOutcomeUnknown() ? "client.outcome_evicted" : "client.change_checked");
+    environment.countPath(
+        reply.isOutcomeUnknown() ? "client.outcome_evicted" : "client.change_checked");
     acknowledgedCount++;
   }
 
@@ -161,7 +167,7 @@ public final class NamespaceWorkload implements Workload {
   }
 
   SimulatedStorageNode drawStorageNode() {
-    return world.drawElement(List.copyOf(storageNodes.values()));
+    return environment.drawElement(List.copyOf(storageNodes.values()));
   }
 
   /** Stores a replica on each target of a new block, and returns the block with its length. */
@@ -195,10 +201,10 @@ public final class NamespaceWorkload implements Workload {
             .filter(other -> Objects.requireNonNull(servers.get(other)).isCopySource())
             .sorted(Comparator.comparing(NamespaceNode::getId))
             .toList();
-    if (sources.isEmpty() || !allowsCopies || !world.drawBoolean(COPY_PROBABILITY)) {
+    if (sources.isEmpty() || !allowsCopies || !environment.drawBoolean(COPY_PROBABILITY)) {
       startServer(node, process, null);
     } else {
-      copyServer(world.drawElement(sources), node, process);
+      copyServer(environment.drawElement(sources), node, process);
     }
   }
 
@@ -209,7 +215,7 @@ public final class NamespaceWorkload implements Workload {
         COPY_TIMEOUT_NANOS,
         () -> {
           if (!servers.containsKey(node)) {
-            world.countPath("copy.abandoned");
+            environment.countPath("copy.abandoned");
             startServer(node, process, null);
           }
         });
@@ -220,7 +226,7 @@ public final class NamespaceWorkload implements Workload {
                 loader.execute(
                     () -> {
                       if (!servers.containsKey(node)) {
-                        world.countPath("copy.completed");
+                        environment.countPath("copy.completed");
                         node.setCheckpointJournalId(journalId);
                         startServer(node, process, copy);
                       }

@@ -1,5 +1,9 @@
 package io.qjfs.simulation.namespace;
 
+import static io.qjfs.simulation.environment.SimulationEnvironment.MICROSECOND;
+import static io.qjfs.simulation.environment.SimulationEnvironment.MILLISECOND;
+import static io.qjfs.simulation.environment.SimulationEnvironment.SECOND;
+
 import io.qjfs.blocks.BlockManager;
 import io.qjfs.blocks.config.BlockOptions;
 import io.qjfs.blocks.copy.IndexExport;
@@ -28,7 +32,7 @@ import io.qjfs.simulation.cluster.NamespaceNode;
 import io.qjfs.simulation.cluster.SimulatedCluster;
 import io.qjfs.simulation.environment.SimulatedProcess;
 import io.qjfs.simulation.environment.SimulatedThread;
-import io.qjfs.simulation.environment.World;
+import io.qjfs.simulation.environment.SimulationEnvironment;
 import io.qjfs.store.NamespaceStore;
 import java.time.Duration;
 import java.time.Instant;
@@ -47,7 +51,7 @@ final class PipelineServer implements RebuildListener {
   static final long MEMORY_LIMIT_BYTES = 64 << 20;
   private static final int EVENT_LOOP_COUNT = 2;
   private static final Duration STALE_TIMEOUT = Duration.ofSeconds(3);
-  private static final long MAINTENANCE_NANOS = 50 * World.MILLISECOND;
+  private static final long MAINTENANCE_NANOS = 50 * MILLISECOND;
 
   private record ClientLoop(SimulatedThread thread, RpcHandler handler) {}
 
@@ -88,7 +92,7 @@ final class PipelineServer implements RebuildListener {
 
   private final SlowTasks slowTasks = new SlowTasks();
   private final NamespaceWorkload workload;
-  private final World world;
+  private final SimulationEnvironment environment;
   private final NamespaceNode node;
   private final SimulatedProcess process;
   private final SimulatedThread sequencer;
@@ -109,14 +113,14 @@ final class PipelineServer implements RebuildListener {
       SimulatedProcess process,
       @Nullable StateCopy copy) {
     this.workload = workload;
-    this.world = workload.world;
+    this.environment = workload.environment;
     this.node = node;
     this.process = process;
     sequencer = createThread();
     maintenance = createThread();
     blocks =
         new BlockManager(
-            drawBlockOptions(), process::getClockNanos, createThread(), world::getRandom);
+            drawBlockOptions(), process::getClockNanos, createThread(), environment::getRandom);
     if (copy != null) {
       state = copy.loadState(blocks, workload, node);
     } else {
@@ -128,7 +132,10 @@ final class PipelineServer implements RebuildListener {
           checkpoint
               .getValue()
               .loadState(
-                  loader, checkpoint.getKey().txid(), workload.retryLimits, world.getRandom());
+                  loader,
+                  checkpoint.getKey().txid(),
+                  workload.retryLimits,
+                  environment.getRandom());
       state.setCheckpointEpoch(checkpoint.getKey().epoch());
     }
     state.setCompactionPolicy(this::shouldCompact);
@@ -148,7 +155,7 @@ final class PipelineServer implements RebuildListener {
             new HandoverPolicy(
                 StorageSession.HEARTBEAT_INTERVAL,
                 handover ->
-                    world.countPath(
+                    environment.countPath(
                         "handover." + handover.cause().name().toLowerCase(Locale.ROOT))),
             process::getClockNanos);
     forwarding =
@@ -165,7 +172,7 @@ final class PipelineServer implements RebuildListener {
             failoverMonitor,
             forwarding,
             new ThreadAdapter(sequencer, this::checkDigest, slowTasks),
-            () -> START_TIME.plusNanos(world.getTimeNanos()),
+            () -> START_TIME.plusNanos(environment.getTimeNanos()),
             new ServiceCore.RoleListener() {},
             ActionObserver.NONE,
             this);
@@ -175,7 +182,7 @@ final class PipelineServer implements RebuildListener {
   /** Simulated groups are too small for the production rule, so their parity selects the path. */
   private boolean shouldCompact(long editCount) {
     boolean isCompacted = editCount % 2 == 0;
-    world.countPath(isCompacted ? "replay.compacted" : "replay.plain");
+    environment.countPath(isCompacted ? "replay.compacted" : "replay.plain");
     return isCompacted;
   }
 
@@ -187,15 +194,15 @@ final class PipelineServer implements RebuildListener {
         .setTransferTimeout(Duration.ofSeconds(2))
         .setReportThreadCount(1)
         .setMinReusableSlots(4)
-        .setMaxReportsPerSecond(world.drawBoolean(0.25) ? 1 : Long.MAX_VALUE)
-        .setMinChecksumReplicas(world.drawBoolean(0.5) ? 0 : Long.MAX_VALUE)
+        .setMaxReportsPerSecond(environment.drawBoolean(0.25) ? 1 : Long.MAX_VALUE)
+        .setMinChecksumReplicas(environment.drawBoolean(0.5) ? 0 : Long.MAX_VALUE)
         .build();
   }
 
   /** Threads differ in speed, so that the order of tasks across threads varies. */
   private SimulatedThread createThread() {
-    long maxLatencyNanos = world.drawLogUniform(5 * World.MICROSECOND, World.MILLISECOND);
-    return process.createThread(() -> world.getRandom().nextLong(maxLatencyNanos));
+    long maxLatencyNanos = environment.drawLogUniform(5 * MICROSECOND, MILLISECOND);
+    return process.createThread(() -> environment.getRandom().nextLong(maxLatencyNanos));
   }
 
   void start() {
@@ -246,7 +253,7 @@ final class PipelineServer implements RebuildListener {
             snapshot -> {
               pinnedSnapshots.add(snapshot);
               new StateCopy.Writer(
-                      world,
+                      environment,
                       maintenance,
                       snapshot,
                       export,
@@ -260,7 +267,7 @@ final class PipelineServer implements RebuildListener {
   }
 
   void receiveCall(String sourceHost, SimulatedCall call) {
-    ClientLoop loop = world.drawElement(loops);
+    ClientLoop loop = environment.drawElement(loops);
     process.addExitHandler(
         closeSockets -> {
           if (closeSockets) {
@@ -300,7 +307,7 @@ final class PipelineServer implements RebuildListener {
       // The snapshot stays pinned while edits, step-downs and takeovers go on.
       CompletableFuture<StateSnapshot> snapshot = pipeline.pinSnapshot();
       snapshot.thenAccept(pinnedSnapshots::add);
-      long durationNanos = world.drawLogUniform(World.MILLISECOND, World.SECOND);
+      long durationNanos = environment.drawLogUniform(MILLISECOND, SECOND);
       snapshot.whenComplete(
           (_, _) -> maintenance.schedule(durationNanos, () -> writeCheckpoint(snapshot.join())));
     }
@@ -328,7 +335,7 @@ final class PipelineServer implements RebuildListener {
   @Override
   public void onEditsPurged(long purgedTxid) {
     workload.checkpoints.fetchCheckpoint(node, purgedTxid);
-    world.schedule(
+    environment.schedule(
         0,
         () -> {
           node.kill();

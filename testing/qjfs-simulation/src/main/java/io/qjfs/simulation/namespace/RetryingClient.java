@@ -1,8 +1,11 @@
 package io.qjfs.simulation.namespace;
 
+import static io.qjfs.simulation.environment.SimulationEnvironment.MILLISECOND;
+import static io.qjfs.simulation.environment.SimulationEnvironment.SECOND;
+
 import io.qjfs.protocol.wire.Protocols;
 import io.qjfs.simulation.cluster.NamespaceNode;
-import io.qjfs.simulation.environment.World;
+import io.qjfs.simulation.environment.SimulationEnvironment;
 import io.qjfs.simulation.fault.FaultInjector;
 import java.util.List;
 import java.util.function.Consumer;
@@ -13,7 +16,7 @@ final class RetryingClient {
   private static final double DUPLICATE_PROBABILITY = 0.1;
 
   private final NamespaceWorkload workload;
-  private final World world;
+  private final SimulationEnvironment environment;
   private final RpcHost host;
   private final long clientId;
   private final long timeoutNanos;
@@ -24,8 +27,8 @@ final class RetryingClient {
   RetryingClient(NamespaceWorkload workload) {
     this(
         workload,
-        workload.world.getRandom().nextLong(),
-        workload.world.drawLogUniform(200 * World.MILLISECOND, 2 * World.SECOND),
+        workload.environment.getRandom().nextLong(),
+        workload.environment.drawLogUniform(200 * MILLISECOND, 2 * SECOND),
         workload.hasStandbyReads);
   }
 
@@ -34,18 +37,19 @@ final class RetryingClient {
       NamespaceWorkload workload, long clientId, long timeoutNanos, boolean hasStandbyReads) {
     List<String> hostNames = FaultInjector.CLIENT_HOSTS;
     this.workload = workload;
-    world = workload.world;
+    environment = workload.environment;
     host = new RpcHost(workload, hostNames.get(Math.floorMod(clientId, hostNames.size())));
     this.clientId = clientId;
     this.timeoutNanos = timeoutNanos;
     this.hasStandbyReads = hasStandbyReads;
     // Some clients' call IDs wrap during the run.
-    callId = world.drawBoolean(0.5) ? 0 : Integer.MAX_VALUE - world.getRandom().nextInt(50);
+    callId =
+        environment.drawBoolean(0.5) ? 0 : Integer.MAX_VALUE - environment.getRandom().nextInt(50);
   }
 
   void sendRead(String method, MessageLite.Builder message, Consumer<Reply> handler) {
     if (hasStandbyReads) {
-      serverIndex = world.getRandom().nextInt(workload.cluster.getNamespaceNodes().size());
+      serverIndex = environment.getRandom().nextInt(workload.cluster.getNamespaceNodes().size());
     }
     sendAttempt(createRequest(method, message), 0, handler);
   }
@@ -59,10 +63,10 @@ final class RetryingClient {
         0,
         reply -> {
           workload.checkReply(changeIndex, reply);
-          if (world.drawBoolean(DUPLICATE_PROBABILITY)) {
-            world.countPath("client.duplicate_change");
-            world.schedule(
-                world.drawLogUniform(10 * World.MILLISECOND, 5 * World.SECOND),
+          if (environment.drawBoolean(DUPLICATE_PROBABILITY)) {
+            environment.countPath("client.duplicate_change");
+            environment.schedule(
+                environment.drawLogUniform(10 * MILLISECOND, 5 * SECOND),
                 () ->
                     sendAttempt(
                         request, 1, duplicate -> workload.checkReply(changeIndex, duplicate)));
@@ -90,12 +94,12 @@ final class RetryingClient {
             handler.accept(reply.get());
             return;
           }
-          world.countPath(
+          environment.countPath(
               reply.isPresent() ? "client.retry_after_refusal" : "client.retry_without_reply");
           serverIndex = (attemptedIndex + 1) % servers.size();
           long backoffNanos =
-              world.getRandom().nextLong(1 + Math.min(retryCount, 10) * 30L * World.MILLISECOND);
-          world.schedule(backoffNanos, () -> sendAttempt(request, retryCount + 1, handler));
+              environment.getRandom().nextLong(1 + Math.min(retryCount, 10) * 30L * MILLISECOND);
+          environment.schedule(backoffNanos, () -> sendAttempt(request, retryCount + 1, handler));
         });
   }
 }

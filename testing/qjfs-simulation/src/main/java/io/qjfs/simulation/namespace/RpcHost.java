@@ -1,9 +1,10 @@
 package io.qjfs.simulation.namespace;
 
+import static io.qjfs.simulation.environment.SimulationEnvironment.MILLISECOND;
+
 import io.qjfs.simulation.cluster.NamespaceNode;
 import io.qjfs.simulation.environment.SimulatedProcess;
 import io.qjfs.simulation.environment.SimulatedThread;
-import io.qjfs.simulation.environment.World;
 import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -18,7 +19,7 @@ final class RpcHost {
   RpcHost(NamespaceWorkload workload, String name) {
     this.workload = workload;
     this.name = name;
-    this.thread = new SimulatedProcess(workload.world).createThread();
+    this.thread = new SimulatedProcess(workload.environment).createThread();
   }
 
   /**
@@ -34,7 +35,7 @@ final class RpcHost {
     Consumer<Optional<Reply>> finishOnce =
         reply -> {
           if (!finished.getAndSet(true)) {
-            workload.world.trace(
+            workload.environment.trace(
                 () ->
                     "%s > %s %s %s: %s"
                         .formatted(
@@ -53,7 +54,7 @@ final class RpcHost {
     SimulatedProcess process = node.getProcess();
     if (server == null || process == null || process.isRefusingConnections()) {
       thread.schedule(
-          workload.world.drawLogUniform(World.MILLISECOND, timeoutNanos),
+          workload.environment.drawLogUniform(MILLISECOND, timeoutNanos),
           () -> finishOnce.accept(Optional.empty()));
       return;
     }
@@ -66,7 +67,7 @@ final class RpcHost {
     process.addResetHandler(
         () -> {
           replyPipe.execute(() -> finishOnce.accept(Optional.empty()));
-          if (workload.world.drawBoolean(0.5)) {
+          if (workload.environment.drawBoolean(0.5)) {
             call.close();
           }
         });
@@ -75,7 +76,7 @@ final class RpcHost {
 
   /** Pauses the host, which then runs {@code continuation} before it handles any other reply. */
   void pauseBefore(Runnable continuation, long durationNanos) {
-    thread.getProcess().pauseUntil(workload.world.getTimeNanos() + durationNanos + 1);
-    workload.world.schedule(durationNanos, continuation);
+    thread.getProcess().pauseUntil(workload.environment.getTimeNanos() + durationNanos + 1);
+    workload.environment.schedule(durationNanos, continuation);
   }
 }

@@ -1,5 +1,6 @@
 package io.qjfs.simulation.namespace;
 
+import static io.qjfs.simulation.environment.SimulationEnvironment.SECOND;
 import static java.util.Objects.requireNonNull;
 
 import io.qjfs.journal.io.Connector;
@@ -7,7 +8,7 @@ import io.qjfs.server.forwarding.ForwardingChannel;
 import io.qjfs.server.forwarding.ForwardingMessage;
 import io.qjfs.simulation.cluster.NamespaceNode;
 import io.qjfs.simulation.environment.SimulatedProcess;
-import io.qjfs.simulation.environment.World;
+import io.qjfs.simulation.environment.SimulationEnvironment;
 import java.util.Locale;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -15,14 +16,14 @@ import org.jspecify.annotations.Nullable;
 
 /** One end of a forwarding channel on the simulated network. It is reset at a random time. */
 final class SimulatedChannel implements ForwardingChannel {
-  private final World world;
+  private final SimulationEnvironment environment;
   private final Executor pipeToPeer;
   private @Nullable SimulatedChannel peer;
   private @Nullable Listener listener;
   private boolean isOpen = true;
 
   private SimulatedChannel(NamespaceWorkload workload, NamespaceNode source, NamespaceNode target) {
-    world = workload.world;
+    environment = workload.environment;
     SimulatedProcess targetProcess = requireNonNull(target.getProcess());
     pipeToPeer =
         workload
@@ -55,22 +56,23 @@ final class SimulatedChannel implements ForwardingChannel {
     remote.peer = local;
     local.listener = listener;
     local.pipeToPeer.execute(() -> remote.listener = server.getForwarding().acceptChannel(remote));
-    workload.world.schedule(
-        workload.world.drawLogUniform(World.SECOND, 1000 * World.SECOND), remote::close);
+    workload.environment.schedule(
+        workload.environment.drawLogUniform(SECOND, 1000 * SECOND), remote::close);
     return local;
   }
 
   @Override
   public void sendMessage(ForwardingMessage message) {
     if (isOpen) {
-      world.countPath("forwarding." + message.getClass().getSimpleName().toLowerCase(Locale.ROOT));
+      environment.countPath(
+          "forwarding." + message.getClass().getSimpleName().toLowerCase(Locale.ROOT));
       notifyPeer(peerListener -> peerListener.handleMessage(message));
     }
   }
 
   @Override
   public boolean isWritable() {
-    return world.drawBoolean(0.9);
+    return environment.drawBoolean(0.9);
   }
 
   @Override

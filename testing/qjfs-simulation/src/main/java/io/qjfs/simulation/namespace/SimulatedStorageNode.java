@@ -1,8 +1,11 @@
 package io.qjfs.simulation.namespace;
 
+import static io.qjfs.simulation.environment.SimulationEnvironment.MILLISECOND;
+import static io.qjfs.simulation.environment.SimulationEnvironment.SECOND;
+
 import io.qjfs.common.StripeLayout;
 import io.qjfs.simulation.cluster.NamespaceNode;
-import io.qjfs.simulation.environment.World;
+import io.qjfs.simulation.environment.SimulationEnvironment;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -23,7 +26,7 @@ final class SimulatedStorageNode {
   private static final double SLOW_DISK_PROBABILITY = 0.2;
 
   private final NamespaceWorkload workload;
-  private final World world;
+  private final SimulationEnvironment environment;
   private final String id;
   private final Map<Long, BlockProto> replicas = new TreeMap<>();
 
@@ -36,7 +39,7 @@ final class SimulatedStorageNode {
 
   SimulatedStorageNode(NamespaceWorkload workload, String id) {
     this.workload = workload;
-    this.world = workload.world;
+    this.environment = workload.environment;
     this.id = id;
   }
 
@@ -48,7 +51,7 @@ final class SimulatedStorageNode {
     activeTxid = -1;
     RpcHost host = new RpcHost(workload, id);
     for (NamespaceNode server : workload.cluster.getNamespaceNodes()) {
-      sessions.add(new StorageSession(world, this, host, server));
+      sessions.add(new StorageSession(environment, this, host, server));
       sessions.getLast().runNextCall();
     }
   }
@@ -87,7 +90,7 @@ final class SimulatedStorageNode {
   /** The sender's role counts at execution, not at the arrival of the command. */
   void executeCommand(StorageSession sender, BlockCommandProto command) {
     if (!sender.equals(activeSession)) {
-      world.countPath("storage.command_ignored");
+      environment.countPath("storage.command_ignored");
       return;
     }
     for (int index = 0; index < command.getBlocksCount(); index++) {
@@ -96,9 +99,9 @@ final class SimulatedStorageNode {
         acceptDeletion(replica);
       } else if (replica != null) {
         for (DatanodeInfoProto target : command.getTargets(index).getDatanodesList()) {
-          world.countPath("storage.replica_transferred");
-          world.schedule(
-              world.drawLogUniform(World.MILLISECOND, World.SECOND),
+          environment.countPath("storage.replica_transferred");
+          environment.schedule(
+              environment.drawLogUniform(MILLISECOND, SECOND),
               () -> workload.getStorageNode(target).storeReplica(replica));
         }
       }
@@ -130,10 +133,9 @@ final class SimulatedStorageNode {
       if (omittedIndexes.indexOf(index) < 0) {
         SimulatedStorageNode target = workload.getStorageNode(targets.next());
         BlockProto block = StripedWriterClient.buildInternalBlock(task.getBlock(), index);
-        world.countPath("storage.internal_block_reconstructed");
-        world.schedule(
-            world.drawLogUniform(World.MILLISECOND, World.SECOND),
-            () -> target.storeReplica(block));
+        environment.countPath("storage.internal_block_reconstructed");
+        environment.schedule(
+            environment.drawLogUniform(MILLISECOND, SECOND), () -> target.storeReplica(block));
       }
     }
   }
@@ -146,8 +148,9 @@ final class SimulatedStorageNode {
         .invariants
         .storageFencing()
         .checkDeletion(id, blockId, workload.countRetainedReplicas(blockId));
-    if (world.drawBoolean(SLOW_DISK_PROBABILITY)) {
-      world.schedule(world.getRandom().nextLong(8 * World.SECOND), () -> deleteReplica(block));
+    if (environment.drawBoolean(SLOW_DISK_PROBABILITY)) {
+      environment.schedule(
+          environment.getRandom().nextLong(8 * SECOND), () -> deleteReplica(block));
     } else {
       deleteReplica(block);
     }
@@ -159,12 +162,12 @@ final class SimulatedStorageNode {
     if (replicas.remove(blockId) == null) {
       return;
     }
-    world.countPath("storage.replica_deleted");
+    environment.countPath("storage.replica_deleted");
     reportReplica(block, ReceivedDeletedBlockInfoProto.BlockStatus.DELETED);
   }
 
   private void reportReplica(BlockProto block, ReceivedDeletedBlockInfoProto.BlockStatus status) {
-    world.trace(() -> "%s has %s blockId=%d".formatted(id, status, block.getBlockId()));
+    environment.trace(() -> "%s has %s blockId=%d".formatted(id, status, block.getBlockId()));
     var change =
         ReceivedDeletedBlockInfoProto.newBuilder().setBlock(block).setStatus(status).build();
     sessions.forEach(session -> session.addChange(change));

@@ -1,5 +1,7 @@
 package io.qjfs.simulation.namespace;
 
+import static io.qjfs.simulation.environment.SimulationEnvironment.MILLISECOND;
+
 import io.qjfs.blocks.BlockManager;
 import io.qjfs.blocks.copy.IndexExport;
 import io.qjfs.blocks.copy.IndexImport;
@@ -13,7 +15,7 @@ import io.qjfs.server.state.StateLoader;
 import io.qjfs.server.state.StateSnapshot;
 import io.qjfs.simulation.cluster.NamespaceNode;
 import io.qjfs.simulation.environment.SimulatedThread;
-import io.qjfs.simulation.environment.World;
+import io.qjfs.simulation.environment.SimulationEnvironment;
 import io.qjfs.store.NamespaceStore;
 import io.qjfs.store.inode.BlockListener;
 import java.io.IOException;
@@ -31,11 +33,11 @@ record StateCopy(
     Checkpoint namespace,
     ByteBuffer indexHeader,
     List<Checkpoint.Chunk> indexChunks) {
-  private static final long MAX_STEP_NANOS = 200 * World.MILLISECOND;
+  private static final long MAX_STEP_NANOS = 200 * MILLISECOND;
 
   /** Reads one pinned version in three steps, on a thread of its server. */
   record Writer(
-      World world,
+      SimulationEnvironment environment,
       SimulatedThread thread,
       StateSnapshot snapshot,
       IndexExport export,
@@ -58,13 +60,13 @@ record StateCopy(
       IndexExport.Writer writer =
           export.newWriter(sink, () -> snapshot.journaledVersion().txid() % 3 == 0);
       while (writer.writeNextChunk()) {
-        world.countPath("copy.index_chunk");
+        environment.countPath("copy.index_chunk");
       }
       scheduleStep(
           () -> {
             export.writeUndoLog(
                 (type, chunk) -> {
-                  world.countPath("copy.undo_chunk");
+                  environment.countPath("copy.undo_chunk");
                   sink.acceptChunk(type, chunk);
                 });
             var position = new LogPosition(snapshot.epoch(), snapshot.journaledVersion().txid());
@@ -75,7 +77,7 @@ record StateCopy(
 
     private void scheduleStep(Step step) {
       thread.schedule(
-          world.drawLogUniform(World.MILLISECOND, MAX_STEP_NANOS),
+          environment.drawLogUniform(MILLISECOND, MAX_STEP_NANOS),
           () -> {
             try {
               step.run();
@@ -103,7 +105,7 @@ record StateCopy(
   /** Uses either the source's image, or the local checkpoint and the journal. */
   private ReplicatedState loadNamespace(
       BlockListener listener, NamespaceWorkload workload, NamespaceNode node) {
-    World world = workload.world;
+    SimulationEnvironment environment = workload.environment;
     Map.Entry<LogPosition, Checkpoint> local = workload.checkpoints.getLocalCheckpoint(node);
     Optional<List<Batch>> batches = workload.tailedBatches.findBatches(local.getKey(), position);
     if (batches.isEmpty() || position.txid() % 2 == 0) {
@@ -111,16 +113,18 @@ record StateCopy(
           new StateLoader(
               NamespaceStore.newImageLoader(
                   PipelineServer.MEMORY_LIMIT_BYTES, RegionSource.PRIVATE, listener));
-      return namespace.loadState(loader, position.txid(), workload.retryLimits, world.getRandom());
+      return namespace.loadState(
+          loader, position.txid(), workload.retryLimits, environment.getRandom());
     }
-    world.countPath("copy.local_checkpoint");
+    environment.countPath("copy.local_checkpoint");
     var gatedListener = new GatedBlockListener(listener);
     var loader =
         new StateLoader(NamespaceStore.newLoader(PipelineServer.MEMORY_LIMIT_BYTES, gatedListener));
     ReplicatedState state =
         local
             .getValue()
-            .loadState(loader, local.getKey().txid(), workload.retryLimits, world.getRandom());
+            .loadState(
+                loader, local.getKey().txid(), workload.retryLimits, environment.getRandom());
     state.setCompactionPolicy(editCount -> editCount % 3 == 0);
     if (!batches.get().isEmpty()) {
       state.replayBatches(state.prepareReplay(batches.get()));

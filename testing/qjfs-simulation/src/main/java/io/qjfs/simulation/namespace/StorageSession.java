@@ -1,9 +1,11 @@
 package io.qjfs.simulation.namespace;
 
+import static io.qjfs.simulation.environment.SimulationEnvironment.SECOND;
+
 import io.qjfs.protocol.client.DatanodeRegistrations;
 import io.qjfs.protocol.wire.Protocols;
 import io.qjfs.simulation.cluster.NamespaceNode;
-import io.qjfs.simulation.environment.World;
+import io.qjfs.simulation.environment.SimulationEnvironment;
 import io.qjfs.simulation.fault.FaultInjector;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -37,11 +39,11 @@ import org.jspecify.annotations.Nullable;
 final class StorageSession {
   static final Duration HEARTBEAT_INTERVAL = Duration.ofMillis(200);
 
-  private static final long TIMEOUT_NANOS = 5 * World.SECOND;
+  private static final long TIMEOUT_NANOS = 5 * SECOND;
   private static final double PAUSE_PROBABILITY = 0.1;
   private static final double PERIODIC_REPORT_PROBABILITY = 0.03;
 
-  private final World world;
+  private final SimulationEnvironment environment;
   private final SimulatedStorageNode node;
   private final NamespaceNode server;
   private final RpcHost host;
@@ -53,8 +55,12 @@ final class StorageSession {
   private boolean fullReportDue;
   private boolean stopped;
 
-  StorageSession(World world, SimulatedStorageNode node, RpcHost host, NamespaceNode server) {
-    this.world = world;
+  StorageSession(
+      SimulationEnvironment environment,
+      SimulatedStorageNode node,
+      RpcHost host,
+      NamespaceNode server) {
+    this.environment = environment;
     this.node = node;
     this.server = server;
     this.host = host;
@@ -84,7 +90,7 @@ final class StorageSession {
   }
 
   private void waitForHeartbeat() {
-    world.schedule(HEARTBEAT_INTERVAL.toNanos(), this::runNextCall);
+    environment.schedule(HEARTBEAT_INTERVAL.toNanos(), this::runNextCall);
   }
 
   private void registerNode(NamespaceInfoProto namespace) {
@@ -114,14 +120,14 @@ final class StorageSession {
   }
 
   private void sendHeartbeat(DatanodeRegistrationProto identity) {
-    fullReportDue |= world.drawBoolean(PERIODIC_REPORT_PROBABILITY);
+    fullReportDue |= environment.drawBoolean(PERIODIC_REPORT_PROBABILITY);
     @SuppressWarnings("deprecation") // The field is deprecated but required.
     var usage =
         StorageReportProto.newBuilder()
             .setStorageUuid(node.getId())
             .setStorage(storage)
             .setCapacity(1L << 40)
-            .setRemaining(world.getRandom().nextLong(1L << 39, 1L << 40));
+            .setRemaining(environment.getRandom().nextLong(1L << 39, 1L << 40));
     sendCall(
         "sendHeartbeat",
         HeartbeatRequestProto.newBuilder()
@@ -137,11 +143,11 @@ final class StorageSession {
       DatanodeRegistrationProto identity, HeartbeatResponseProto reply) {
     if (reply.getCmdsList().stream().anyMatch(DatanodeCommandProto::hasBlkCmd)
         && node.hasFaults()
-        && world.drawBoolean(PAUSE_PROBABILITY)) {
+        && environment.drawBoolean(PAUSE_PROBABILITY)) {
       // If a failover happens meanwhile, the node obeys a deposed active.
       host.pauseBefore(
           () -> processHeartbeatReply(identity, reply),
-          world.getRandom().nextLong(2 * World.SECOND));
+          environment.getRandom().nextLong(2 * SECOND));
     } else {
       processHeartbeatReply(identity, reply);
     }
@@ -167,8 +173,8 @@ final class StorageSession {
   private void queueCommands(List<DatanodeCommandProto> commands) {
     boolean idle = queuedCommands.isEmpty();
     if (queuedCommands.addAll(commands) && idle) {
-      if (commands.getFirst().hasBlkCmd() && world.drawBoolean(PAUSE_PROBABILITY)) {
-        world.schedule(world.getRandom().nextLong(4 * World.SECOND), this::executeCommands);
+      if (commands.getFirst().hasBlkCmd() && environment.drawBoolean(PAUSE_PROBABILITY)) {
+        environment.schedule(environment.getRandom().nextLong(4 * SECOND), this::executeCommands);
       } else {
         executeCommands();
       }
@@ -231,7 +237,7 @@ final class StorageSession {
         BlockReportContextProto.newBuilder()
             .setTotalRpcs(1)
             .setCurRpc(0)
-            .setId(world.getRandom().nextLong())
+            .setId(environment.getRandom().nextLong())
             .setLeaseId(leaseId);
     sendCall(
         "blockReport",

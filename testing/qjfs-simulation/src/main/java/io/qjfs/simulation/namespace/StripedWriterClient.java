@@ -1,7 +1,8 @@
 package io.qjfs.simulation.namespace;
 
+import static io.qjfs.simulation.environment.SimulationEnvironment.SECOND;
+
 import io.qjfs.common.StripeLayout;
-import io.qjfs.simulation.environment.World;
 import io.qjfs.simulation.invariant.ExactlyOnce;
 import java.util.List;
 import java.util.function.Function;
@@ -97,7 +98,7 @@ final class StripedWriterClient {
     int omittedLocation =
         located.getLocsCount() < LAYOUT.getTotalUnits()
             ? -1
-            : workload.world.getRandom().nextInt(2 * LAYOUT.getTotalUnits());
+            : workload.environment.getRandom().nextInt(2 * LAYOUT.getTotalUnits());
     for (int location = 0; location < located.getLocsCount(); location++) {
       if (location != omittedLocation) {
         workload
@@ -118,7 +119,7 @@ final class StripedWriterClient {
   }
 
   private void changeClosedFile(Runnable onDone) {
-    if (workload.world.drawBoolean(DELETE_PROBABILITY)) {
+    if (workload.environment.drawBoolean(DELETE_PROBABILITY)) {
       listInternalIds().forEach(workload.invariants.storageFencing()::removeLiveBlock);
       sendChange(
           "delete",
@@ -128,14 +129,14 @@ final class StripedWriterClient {
       return;
     }
     BlockProto block =
-        buildInternalBlock(group, workload.world.getRandom().nextInt(LAYOUT.getTotalUnits()));
+        buildInternalBlock(group, workload.environment.getRandom().nextInt(LAYOUT.getTotalUnits()));
     SimulatedStorageNode target = workload.drawStorageNode();
     if (workload.countReplicas(block.getBlockId()) > 0
         && listInternalIds().noneMatch(target.getReplicas()::containsKey)) {
-      workload.world.countPath("storage.internal_block_copied");
+      workload.environment.countPath("storage.internal_block_copied");
       target.storeReplica(block);
     }
-    workload.world.schedule(workload.world.getRandom().nextLong(World.SECOND), onDone);
+    workload.environment.schedule(workload.environment.getRandom().nextLong(SECOND), onDone);
   }
 
   private LongStream listInternalIds() {

@@ -91,10 +91,10 @@ final class VersionedDirectory {
                       .getPartialListingList());
           boolean isUnacknowledged = version > freshReads.getVisibleVersion(path);
           freshReads.checkRead(path, version, minimumVersion, startedVersion);
-          workload.world.countPath("client.read_checked");
+          workload.environment.countPath("client.read_checked");
           if (isUnacknowledged) {
             // Another server must now show this version too.
-            workload.world.countPath("client.read_before_acknowledgement");
+            workload.environment.countPath("client.read_before_acknowledgement");
             readVersion(onDone);
           } else {
             onDone.run();

@@ -1,9 +1,9 @@
 package io.qjfs.simulation.namespace;
 
 import static io.qjfs.journal.JournalOptions.DEFAULTS;
-import static io.qjfs.simulation.environment.World.MICROSECOND;
-import static io.qjfs.simulation.environment.World.MILLISECOND;
-import static io.qjfs.simulation.environment.World.SECOND;
+import static io.qjfs.simulation.environment.SimulationEnvironment.MICROSECOND;
+import static io.qjfs.simulation.environment.SimulationEnvironment.MILLISECOND;
+import static io.qjfs.simulation.environment.SimulationEnvironment.SECOND;
 import static io.qjfs.simulation.fault.FaultInjector.CLIENT_HOSTS;
 import static io.qjfs.simulation.fault.FaultInjector.STORAGE_HOSTS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -14,7 +14,7 @@ import io.qjfs.simulation.cluster.ClusterSettings;
 import io.qjfs.simulation.cluster.NamespaceNode;
 import io.qjfs.simulation.cluster.Node;
 import io.qjfs.simulation.cluster.SimulatedCluster;
-import io.qjfs.simulation.environment.World;
+import io.qjfs.simulation.environment.SimulationEnvironment;
 import io.qjfs.simulation.invariant.Invariants;
 import java.util.ArrayList;
 import java.util.List;
@@ -41,12 +41,12 @@ class ReadinessScenarioTest {
           DEFAULTS.windowBytes(),
           DEFAULTS.readBytes());
 
-  private final World world = new World(1, null);
+  private final SimulationEnvironment environment = new SimulationEnvironment(1, null);
 
   @AutoClose
   private final SimulatedCluster cluster =
       new SimulatedCluster(
-          world, new ClusterSettings(3, 3, OPTIONS, 200 * MICROSECOND, 400 * MICROSECOND));
+          environment, new ClusterSettings(3, 3, OPTIONS, 200 * MICROSECOND, 400 * MICROSECOND));
 
   private NamespaceWorkload workload;
   private NamespaceNode active;
@@ -57,7 +57,7 @@ class ReadinessScenarioTest {
   void startCluster() {
     workload = (NamespaceWorkload) NamespaceWorkload.start(cluster, Invariants.install(cluster));
     cluster.startNodes(workload);
-    world.runFor(5 * SECOND);
+    environment.runFor(5 * SECOND);
     List<NamespaceNode> servers = new ArrayList<>(cluster.getNamespaceNodes());
     runUntil(() -> servers.stream().allMatch(this::isReady));
     active = servers.stream().filter(NamespaceNode::isActive).findFirst().orElseThrow();
@@ -69,14 +69,14 @@ class ReadinessScenarioTest {
   @Test
   void standbyIsNotReadyWhileItMissesANodeOfTheActive() {
     disconnect(standby, STORAGE_HOSTS.subList(0, 1), 8 * SECOND);
-    world.runFor(2 * SECOND);
+    environment.runFor(2 * SECOND);
     // Simulated nodes pause at random, and the active then misses them too.
     List<Readiness> samples = new ArrayList<>();
     int completeMillis = 0;
     for (int elapsedMillis = 0; elapsedMillis < 5_500; elapsedMillis += 10) {
-      world.runFor(10 * MILLISECOND);
+      environment.runFor(10 * MILLISECOND);
       long nodeCount =
-          workload.findServer(active).getBlocks().getStorageReach().reportedNodeCount();
+          workload.findServer(active).getBlocks().getStorageCoverage().reportedNodeCount();
       completeMillis = nodeCount == STORAGE_HOSTS.size() ? completeMillis + 10 : 0;
       if (completeMillis >= 500) {
         samples.add(getReadiness(standby));
@@ -98,18 +98,18 @@ class ReadinessScenarioTest {
   void restartedStandbyIsNotReadyBeforeItHasReplayedAFewEdits() {
     workload.allowsCopies = false;
     standby.kill();
-    world.runFor(SECOND);
+    environment.runFor(SECOND);
     standby.start();
-    standby.stallSequencerUntil(world.getTimeNanos() + 4 * SECOND);
+    standby.stallSequencerUntil(environment.getTimeNanos() + 4 * SECOND);
     assertNeverReady(standby, 4 * SECOND);
     runUntil(() -> isReady(standby));
   }
 
   @Test
   void standbyIsNotReadyWhenItWakesFromAPause() {
-    standby.getProcess().pauseUntil(world.getTimeNanos() + 1500 * MILLISECOND);
-    standby.stallSequencerUntil(world.getTimeNanos() + 3 * SECOND);
-    world.runFor(1500 * MILLISECOND);
+    standby.getProcess().pauseUntil(environment.getTimeNanos() + 1500 * MILLISECOND);
+    standby.stallSequencerUntil(environment.getTimeNanos() + 3 * SECOND);
+    environment.runFor(1500 * MILLISECOND);
     assertNeverReady(standby, SECOND);
   }
 
@@ -118,9 +118,9 @@ class ReadinessScenarioTest {
   void resumedServerIsNotReadyBeforeTheStorageNodesHaveReachedIt(boolean wasActive) {
     NamespaceNode resumed = wasActive ? active : standby;
     workload.stopLoad();
-    resumed.getProcess().pauseUntil(world.getTimeNanos() + 10 * SECOND);
+    resumed.getProcess().pauseUntil(environment.getTimeNanos() + 10 * SECOND);
     disconnect(resumed, STORAGE_HOSTS, 13 * SECOND);
-    world.runFor(10 * SECOND);
+    environment.runFor(10 * SECOND);
 
     assertNeverReady(resumed, 3 * SECOND);
     runUntil(() -> isReady(resumed));
@@ -129,10 +129,10 @@ class ReadinessScenarioTest {
   @Test
   void readyStandbyClaimsFirst() {
     disconnect(standby, STORAGE_HOSTS, 30 * SECOND);
-    world.runFor(5 * SECOND);
+    environment.runFor(5 * SECOND);
     runUntil(() -> isReady(lastStandby));
     active.kill();
-    world.runFor(150 * MILLISECOND);
+    environment.runFor(150 * MILLISECOND);
     assertThat(lastStandby.isActive()).isTrue();
   }
 
@@ -152,10 +152,10 @@ class ReadinessScenarioTest {
     // A paused or restarting storage node would make both standbys unready.
     workload.stopStorageFaults();
     disconnect(standby, unreachableHosts, 60 * SECOND);
-    world.runFor(5 * SECOND);
+    environment.runFor(5 * SECOND);
     runUntil(() -> isReady(lastStandby));
-    world.runFor(phaseMillis * MILLISECOND);
-    lastStandby.getProcess().pauseUntil(world.getTimeNanos() + 100 * MILLISECOND);
+    environment.runFor(phaseMillis * MILLISECOND);
+    lastStandby.getProcess().pauseUntil(environment.getTimeNanos() + 100 * MILLISECOND);
     active.kill();
     assertNeverReady(standby, 300 * MILLISECOND);
     assertThat(lastStandby.isActive()).isTrue();
@@ -166,9 +166,9 @@ class ReadinessScenarioTest {
     long epoch = active.getStatus().epoch();
     disconnect(standby, STORAGE_HOSTS, 30 * SECOND);
     disconnect(lastStandby, STORAGE_HOSTS, 30 * SECOND);
-    world.runFor(5 * SECOND);
+    environment.runFor(5 * SECOND);
     disconnect(active, CLIENT_HOSTS, 30 * SECOND);
-    world.runFor(10 * SECOND);
+    environment.runFor(10 * SECOND);
     assertThat(workload.findServer(active).getForwarding().getReceivedCallCount()).isPositive();
     assertThat(active.getStatus().epoch()).isEqualTo(epoch);
   }
@@ -178,10 +178,10 @@ class ReadinessScenarioTest {
     lastStandby.kill();
     disconnect(standby, STORAGE_HOSTS, 100 * SECOND);
     active.kill();
-    world.runFor(5 * SECOND);
+    environment.runFor(5 * SECOND);
     assertThat(standby.isActive()).isTrue();
     active.start();
-    world.runFor(5 * SECOND);
+    environment.runFor(5 * SECOND);
     assertThat(active.isActive()).isTrue();
   }
 
@@ -189,7 +189,7 @@ class ReadinessScenarioTest {
   void activeKeepsItsRoleIfNoServerReachesTheStorageNodes() {
     long epoch = active.getStatus().epoch();
     cluster.getNamespaceNodes().forEach(server -> disconnect(server, STORAGE_HOSTS, 30 * SECOND));
-    world.runFor(10 * SECOND);
+    environment.runFor(10 * SECOND);
     assertThat(active.getStatus().epoch()).isEqualTo(epoch);
   }
 
@@ -197,19 +197,19 @@ class ReadinessScenarioTest {
   void activeWithDelayedPacketsHandsOver() {
     long epoch = active.getStatus().epoch();
     delayPackets(active);
-    world.runFor(3 * SECOND);
+    environment.runFor(3 * SECOND);
     assertThat(active.isActive()).isFalse();
-    world.runFor(10 * SECOND);
+    environment.runFor(10 * SECOND);
     assertThat(standby.getStatus().epoch()).isEqualTo(epoch + 1);
   }
 
   @Test
   void serverThatHandedOverForItsDelayedPacketsIsNotReady() {
     delayPackets(active);
-    world.runFor(8 * SECOND);
+    environment.runFor(8 * SECOND);
     assertThat(active.isActive()).isFalse();
     assertNeverReady(active, 5 * SECOND);
-    world.runFor(20 * SECOND);
+    environment.runFor(20 * SECOND);
     runUntil(() -> isReady(active));
   }
 
@@ -217,8 +217,8 @@ class ReadinessScenarioTest {
   void serverThatSteppedDownWithAStuckSequencerIsNotReady() {
     standby.kill();
     lastStandby.kill();
-    active.stallSequencerUntil(world.getTimeNanos() + 20 * SECOND);
-    world.runFor(8 * SECOND);
+    active.stallSequencerUntil(environment.getTimeNanos() + 20 * SECOND);
+    environment.runFor(8 * SECOND);
     assertThat(active.isActive()).isFalse();
     assertNeverReady(active, 5 * SECOND);
     runUntil(active::isActive);
@@ -227,7 +227,7 @@ class ReadinessScenarioTest {
   @Test
   void standbyWithDelayedPacketsIsNotReady() {
     delayPackets(standby);
-    world.runFor(2 * SECOND);
+    environment.runFor(2 * SECOND);
     assertThat(getReadiness(standby)).isInstanceOf(Readiness.SlowNetwork.class);
     assertNeverReady(standby, 5 * SECOND);
     cluster.getNetwork().delayHost(standby.getId(), 0, 0);
@@ -239,7 +239,7 @@ class ReadinessScenarioTest {
     lastStandby.kill();
     cluster.getNetwork().delayHost(standby.getId(), 120 * MILLISECOND, Long.MAX_VALUE);
     disconnect(active, STORAGE_HOSTS, 30 * SECOND);
-    world.runFor(10 * SECOND);
+    environment.runFor(10 * SECOND);
     assertThat(standby.isActive()).isTrue();
   }
 
@@ -249,12 +249,12 @@ class ReadinessScenarioTest {
     for (int faultCount = 1; faultCount <= 3; faultCount++) {
       runUntil(() -> isReady(standby));
       delayPackets(active);
-      world.runFor(3 * SECOND);
+      environment.runFor(3 * SECOND);
       assertThat(active.isActive()).as("faultCount=%d", faultCount).isFalse();
       cluster.getNetwork().delayHost(active.getId(), 0, 0);
       runUntil(() -> standby.isActive() && isReady(active));
       standby.callClient(client -> client.handOver(active.getId()));
-      world.runFor(11 * SECOND);
+      environment.runFor(11 * SECOND);
       assertThat(active.isActive()).isTrue();
     }
   }
@@ -263,11 +263,11 @@ class ReadinessScenarioTest {
   void standbyThatWasCutFromTheStorageNodesHasTheirReportsBeforeItTakesOver() {
     lastStandby.kill();
     disconnect(standby, STORAGE_HOSTS, 35 * SECOND);
-    world.runFor(35 * SECOND);
+    environment.runFor(35 * SECOND);
     assertThat(isReady(standby)).isFalse();
-    long healedNanos = world.getTimeNanos();
+    long healedNanos = environment.getTimeNanos();
     runUntil(() -> isReady(standby));
-    assertThat(world.getTimeNanos() - healedNanos).isLessThan(3 * SECOND);
+    assertThat(environment.getTimeNanos() - healedNanos).isLessThan(3 * SECOND);
     active.kill();
     runUntil(standby::isActive);
     assertThat(workload.findServer(standby).getBlocks().hasInitialReports()).isTrue();
@@ -277,7 +277,7 @@ class ReadinessScenarioTest {
   void activeKeepsItsRoleIfTheJournalIsSlowForEveryServer() {
     long epoch = active.getStatus().epoch();
     cluster.getJournalNodes().forEach(this::delayPackets);
-    world.runFor(10 * SECOND);
+    environment.runFor(10 * SECOND);
     assertThat(active.getStatus().epoch()).isEqualTo(epoch);
   }
 
@@ -290,7 +290,7 @@ class ReadinessScenarioTest {
     for (int callCount = 1; callCount <= 50; callCount++) {
       client.sendRead(
           "getFileInfo", GetFileInfoRequestProto.newBuilder().setSrc("/"), replies::add);
-      world.runFor(callCount == 1 ? 3 * SECOND : 100 * MILLISECOND);
+      environment.runFor(callCount == 1 ? 3 * SECOND : 100 * MILLISECOND);
       assertThat(replies).hasSize(callCount).allMatch(reply -> reply.error() == null);
     }
     assertThat(active.getStatus().epoch()).isEqualTo(epoch);
@@ -315,7 +315,7 @@ class ReadinessScenarioTest {
         client.sendRead(
             "getFileInfo", GetFileInfoRequestProto.newBuilder().setSrc("/"), replies::add);
       }
-      world.runFor(800 * MICROSECOND);
+      environment.runFor(800 * MICROSECOND);
     }
     runUntil(() -> replies.size() == 12_000);
 
@@ -329,7 +329,7 @@ class ReadinessScenarioTest {
   @Test
   void activeThatReceivesOnlyForwardedCallsHandsOver() {
     disconnect(active, CLIENT_HOSTS, 30 * SECOND);
-    world.runFor(5 * SECOND);
+    environment.runFor(5 * SECOND);
     assertThat(workload.findServer(active).getForwarding().getReceivedCallCount()).isPositive();
     assertThat(active.isActive()).isFalse();
   }
@@ -337,19 +337,21 @@ class ReadinessScenarioTest {
   private void delayPackets(Node source) {
     cluster
         .getNetwork()
-        .delayHost(source.getId(), 300 * MILLISECOND, world.getTimeNanos() + 30 * SECOND);
+        .delayHost(source.getId(), 300 * MILLISECOND, environment.getTimeNanos() + 30 * SECOND);
   }
 
   private void disconnect(NamespaceNode server, List<String> hosts, long durationNanos) {
     for (String host : hosts) {
-      cluster.getNetwork().blockRoute(host, server.getId(), world.getTimeNanos() + durationNanos);
+      cluster
+          .getNetwork()
+          .blockRoute(host, server.getId(), environment.getTimeNanos() + durationNanos);
     }
   }
 
   private void assertNeverReady(NamespaceNode server, long durationNanos) {
     for (long elapsedNanos = 0; elapsedNanos < durationNanos; elapsedNanos += 5 * MILLISECOND) {
       assertThat(isReady(server)).as("elapsedNanos=%d", elapsedNanos).isFalse();
-      world.runFor(5 * MILLISECOND);
+      environment.runFor(5 * MILLISECOND);
     }
   }
 

@@ -12,12 +12,12 @@ import java.util.SplittableRandom;
 final class FreshBlocks implements SiteBlocks {
   private final FileTable files;
   private final int nodeCount;
-  private final ReplicaPlacement placement;
+  private final SlotPlacement placement;
 
   FreshBlocks(FileTable files, NodeTopology topology, SplittableRandom random) {
     this.files = files;
     nodeCount = topology.nodeCount();
-    placement = new ReplicaPlacement(topology, random);
+    placement = new SlotPlacement(topology, random);
   }
 
   @Override

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param serviceMinutes service time of the execution, modulo 2^24
  * @param retryCount retry count of the executed attempt, or -1 if the client sent none
  */
-public record RequestStamp(long requestHash, long serviceMinutes, short retryCount) {
+public record RequestFingerprint(long requestHash, long serviceMinutes, short retryCount) {
   public static final int SIZE_BYTES = Integer.BYTES + Long.BYTES + Short.BYTES;
 
   /** Tag and length of the field. No UTF-8 text contains its first byte. */
@@ -28,15 +28,15 @@ public record RequestStamp(long requestHash, long serviceMinutes, short retryCou
     return Hashes.combine(hash, 0) >>> TIME_BITS;
   }
 
-  public static RequestStamp create(long requestHash, long serviceMillis, int retryCount) {
-    return new RequestStamp(
+  public static RequestFingerprint create(long requestHash, long serviceMillis, int retryCount) {
+    return new RequestFingerprint(
         requestHash,
         (serviceMillis / MINUTE_MILLIS) & TIME_MASK,
         (short) Math.clamp(retryCount, -1, Short.MAX_VALUE));
   }
 
   /** Returns null for the outcome of a release that wrote no stamps. */
-  public static @Nullable RequestStamp readFrom(byte[] outcome) {
+  public static @Nullable RequestFingerprint readFrom(byte[] outcome) {
     if (outcome.length < SIZE_BYTES) {
       return null;
     }
@@ -45,7 +45,7 @@ public record RequestStamp(long requestHash, long serviceMinutes, short retryCou
       return null;
     }
     long bits = trailer.getLong();
-    return new RequestStamp(bits >>> TIME_BITS, bits & TIME_MASK, trailer.getShort());
+    return new RequestFingerprint(bits >>> TIME_BITS, bits & TIME_MASK, trailer.getShort());
   }
 
   public byte[] appendTo(byte[] outcome) {

@@ -18,7 +18,7 @@ import java.util.function.Consumer;
  * The background process of the node in {@code directory}, found through its PID file and /proc.
  * The optional file {@code environment.properties} adds environment variables to the process.
  */
-record NodeProcess(Path directory) {
+record BackgroundProcess(Path directory) {
   private static final Duration TERMINATION_TIMEOUT = Duration.ofSeconds(3);
   private static final Duration EXIT_TIMEOUT = Duration.ofMinutes(2);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(10);
@@ -77,7 +77,8 @@ record NodeProcess(Path directory) {
   }
 
   /** Sends SIGTERM, or SIGKILL to a frozen or slow process, and waits until all have exited. */
-  static void stopProcesses(List<NodeProcess> processes) throws IOException, InterruptedException {
+  static void stopProcesses(List<BackgroundProcess> processes)
+      throws IOException, InterruptedException {
     BooleanSupplier haveExited =
         () -> processes.stream().allMatch(process -> process.getState() == State.ABSENT);
     processes.forEach(

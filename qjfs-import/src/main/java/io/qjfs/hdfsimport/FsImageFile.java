@@ -17,7 +17,7 @@ import org.apache.hadoop.thirdparty.protobuf.Parser;
 import org.apache.hadoop.util.LimitInputStream;
 
 /** The sections of an {@code fsimage} file. Each is a sequence of length-prefixed messages. */
-record ImageFile(Path path, FileSummary summary) {
+record FsImageFile(Path path, FileSummary summary) {
   // Those of Hadoop 3.3.0 and 3.5. Layout versions decrease.
   private static final int OLDEST_LAYOUT_VERSION = -65;
   private static final int NEWEST_LAYOUT_VERSION = -67;
@@ -36,7 +36,7 @@ record ImageFile(Path path, FileSummary summary) {
     }
   }
 
-  static ImageFile openImage(Path path) throws IOException {
+  static FsImageFile openImage(Path path) throws IOException {
     try (var file = new RandomAccessFile(path.toFile(), "r")) {
       FileSummary summary =
           FSImageUtil.checkFileFormat(file) ? FSImageUtil.loadSummary(file) : null;
@@ -47,7 +47,7 @@ record ImageFile(Path path, FileSummary summary) {
             "%s is not an image of Hadoop 3.3 to 3.5: layoutVersion=%s"
                 .formatted(path, summary == null ? "unknown" : summary.getLayoutVersion()));
       }
-      return new ImageFile(path, summary);
+      return new FsImageFile(path, summary);
     }
   }
 

@@ -4,15 +4,15 @@ import java.net.InetAddress;
 import java.nio.ByteBuffer;
 
 /** A TCP connection to a service address. Addresses are IPv4 addresses in host byte order. */
-record ClientConnection(int serverAddress, int serverPort, int clientAddress, int clientPort) {
+record TcpConnection(int serverAddress, int serverPort, int clientAddress, int clientPort) {
   static final int ENCODED_BYTES = 12;
 
   static int parseAddress(String literal) {
     return ByteBuffer.wrap(InetAddress.ofLiteral(literal).getAddress()).getInt();
   }
 
-  static ClientConnection readFrom(ByteBuffer input) {
-    return new ClientConnection(input.getInt(), input.getChar(), input.getInt(), input.getChar());
+  static TcpConnection readFrom(ByteBuffer input) {
+    return new TcpConnection(input.getInt(), input.getChar(), input.getInt(), input.getChar());
   }
 
   void writeTo(ByteBuffer output) {

@@ -12,7 +12,7 @@ import java.util.SplittableRandom;
  * are at least one rack size apart on the ring of node indexes, so they are in different racks
  * after any rotation. Each node holds exactly three replicas per row.
  */
-final class ReplicaPlacement {
+final class SlotPlacement {
   private static final int SWAP_ATTEMPTS_PER_ENTRY = 8;
 
   private final int nodeCount;
@@ -21,7 +21,7 @@ final class ReplicaPlacement {
   private final int[] nodesByColumn;
   private final int[] columnsByNode;
 
-  ReplicaPlacement(NodeTopology topology, SplittableRandom random) {
+  SlotPlacement(NodeTopology topology, SplittableRandom random) {
     nodeCount = topology.nodeCount();
     nodesPerRack = topology.getNodesPerRack();
     rowSeed = random.nextLong();

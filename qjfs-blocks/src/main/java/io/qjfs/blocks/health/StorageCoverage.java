@@ -11,13 +11,14 @@ import java.util.List;
  * @param requiredReplicaCount the sum of all blocks' replication
  * @param missingReplicaCount how far the replicas on live nodes fall short of that
  */
-public record StorageReach(
+public record StorageCoverage(
     long reachableNodeCount,
     long reportedNodeCount,
     long requiredReplicaCount,
     long missingReplicaCount) {
 
-  static StorageReach measure(List<StorageNode> nodes, long requiredReplicaCount, long timeMillis) {
+  static StorageCoverage measure(
+      List<StorageNode> nodes, long requiredReplicaCount, long timeMillis) {
     long reachableCount = 0;
     long reportedCount = 0;
     long replicaCount = 0;
@@ -31,7 +32,7 @@ public record StorageReach(
         }
       }
     }
-    return new StorageReach(
+    return new StorageCoverage(
         reachableCount,
         reportedCount,
         requiredReplicaCount,
@@ -39,8 +40,8 @@ public record StorageReach(
   }
 
   /** Reads {@link #toValues}. A later release may append values. */
-  public static StorageReach fromValues(List<Long> values) {
-    return new StorageReach(values.get(0), values.get(1), values.get(2), values.get(3));
+  public static StorageCoverage fromValues(List<Long> values) {
+    return new StorageCoverage(values.get(0), values.get(1), values.get(2), values.get(3));
   }
 
   public List<Long> toValues() {

@@ -12,7 +12,7 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** The event queue, the only random generator and the coverage counters of one run. */
-public final class World {
+public final class SimulationEnvironment {
   public static final long MICROSECOND = 1_000;
   public static final long MILLISECOND = 1_000_000;
   public static final long SECOND = 1_000_000_000;
@@ -37,8 +37,8 @@ public final class World {
   private long timeNanos;
   private long eventCount;
 
-  /** Creates a world at time 0, which prints a trace if {@code traceOutput} is not null. */
-  public World(long seed, @Nullable PrintStream traceOutput) {
+  /** Creates an environment at time 0, which prints a trace if {@code traceOutput} is not null. */
+  public SimulationEnvironment(long seed, @Nullable PrintStream traceOutput) {
     this.random = new SplittableRandom(seed);
     this.traceOutput = traceOutput;
   }

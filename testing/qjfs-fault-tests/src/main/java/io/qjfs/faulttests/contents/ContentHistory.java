@@ -11,7 +11,7 @@ import java.util.stream.Collectors;
  * What the one writer of a file has sent and had acknowledged, as numbered versions. A read must
  * match a version that was current between its start and its end. Thread-safe.
  */
-final class FileHistory {
+final class ContentHistory {
   /**
    * A read may return any prefix of {@code content} that has at least {@code minLength} bytes.
    *
@@ -35,7 +35,7 @@ final class FileHistory {
   private final String path;
   private final List<Version> versions = new ArrayList<>();
 
-  FileHistory(String path, Content content) {
+  ContentHistory(String path, Content content) {
     this.path = path;
     addVersion("initial", content, content.computeLength(), false);
   }
