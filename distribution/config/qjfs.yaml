@@ -50,7 +50,6 @@ security:
 tls:
   directory: tls
 
-# Changes and denied calls, as JSON lines. Size it for your retention period.
+# Changes and denied calls, as JSON lines. They are kept this long while half of the disk is free.
 audit:
-  max-file-bytes: 268435456
-  max-files: 8
+  retention: 30d

@@ -1,5 +1,5 @@
 // The roofline of the request path: a server that does nothing but receive and send the site's
-// messages, under an open-loop load. See journal/request-cost.md.
+// messages, under an open-loop load. See journal/request-path.md.
 //
 // cc -O2 -pthread bare_server.c -lm -o bare_server
 // ./bare_server LOAD SERVER_THREADS DRIVER_THREADS CONFIRM_SERVERS SECONDS

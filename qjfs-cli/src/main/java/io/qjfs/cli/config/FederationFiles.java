@@ -1,5 +1,7 @@
 package io.qjfs.cli.config;
 
+import static io.qjfs.cli.config.HadoopSettings.PING_KEY_PREFIX;
+
 import io.qjfs.common.config.ClusterConfig;
 import io.qjfs.common.config.ConfigException;
 import java.util.List;
@@ -28,6 +30,10 @@ public final class FederationFiles {
       HadoopSiteFiles files = fileFactory.apply(config);
       addProperties(files.core(), combined.core());
       addProperties(files.hdfs(), combined.hdfs());
+    }
+    if (combined.core().containsKey(PING_KEY_PREFIX + configs.getFirst().nameservice())) {
+      // Every nameservice is qjfs, so the short timeout suits all of them.
+      combined.core().put(PING_KEY_PREFIX + combined.hdfs().get("dfs.nameservices"), "false");
     }
     for (ClusterConfig config : configs) {
       combined

@@ -31,6 +31,9 @@ public final class HadoopSettings {
 
   private static final long DATA_NODE_PING_MILLIS = 5000;
 
+  /** Followed by the value of {@code dfs.nameservices} for which the short timeout applies. */
+  static final String PING_KEY_PREFIX = "qjfs.ping-with.";
+
   private static final String RETRIES_KEY = "ipc.client.connect.max.retries.on.timeouts";
 
   private HadoopSettings() {}
@@ -60,7 +63,7 @@ public final class HadoopSettings {
     putSelection(files, "ipc.client.rpc-timeout.ms", "rpc-timeout", "120000", "0");
     putSelection(files, "ipc.ping.interval", "ping-interval", "60000", timeout);
     putSelection(files, "ipc.client.ping", "ping", "true", "${qjfs.ping-with.${dfs.nameservices}}");
-    files.core().put("qjfs.ping-with." + nameservice, "false");
+    files.core().put(PING_KEY_PREFIX + nameservice, "false");
     putSelection(files, "ipc.client.connect.timeout", "connect-timeout", "20000", timeout);
     // All users of a socket factory share the first one's connection timeout. Without a SOCKS
     // server, the second factory connects directly.

@@ -45,6 +45,18 @@ class FederationFilesTest {
         .containsEntry("fs.viewfs.mounttable.federation.link./b", "hdfs://b/");
   }
 
+  @Test
+  void clientFilesKeepTheShortTimeout() {
+    HadoopSiteFiles files =
+        FederationFiles.combineFiles(
+            List.of(
+                createConfig("a", "federation-id: site"), createConfig("b", "federation-id: site")),
+            HadoopSettings::createClientFiles);
+
+    assertThat(files.hdfs()).containsEntry("dfs.nameservices", "a,b");
+    assertThat(files.core()).containsEntry("qjfs.ping-with.a,b", "false");
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
