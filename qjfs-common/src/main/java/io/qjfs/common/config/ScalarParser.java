@@ -33,7 +33,7 @@ final class ScalarParser {
       return parseInt(text);
     } else if (type == double.class) {
       return Double.valueOf(matchText(DECIMAL, text, "a decimal number, such as 0.5").group());
-    } else if (type == boolean.class) {
+    } else if (type == boolean.class || type == Boolean.class) {
       return parseChoice(List.of(true, false), text);
     } else if (type.isEnum()) {
       return parseChoice(List.of(type.getEnumConstants()), text);
