@@ -12,8 +12,8 @@
 
   <properties>
     <skipTests>false</skipTests>
-    <!-- Test classes have their own clusters: nine at a time on 24 cores, one on 2. -->
-    <forkCount>0.375C</forkCount>
+    <!-- Test classes have their own clusters: seven at a time on 24 cores, one on 2. -->
+    <forkCount>0.3C</forkCount>
     <!-- In this order, the longest classes do not start last. -->
     <surefire.runOrder>reversealphabetical</surefire.runOrder>
     <!-- The optimizing compiler doubles the CPU time of a cluster's start (journal/test-time.md). -->

@@ -59,6 +59,20 @@ public final class Polling {
     }
   }
 
+  /**
+   * Polls {@code counter} until it reaches {@code expectedCount}, however slowly.
+   *
+   * @throws IllegalStateException after {@code timeout} without an increase
+   */
+  public static void waitForCount(
+      String description, Duration timeout, Callable<Long> counter, long expectedCount) {
+    long count = Long.MIN_VALUE;
+    while (count < expectedCount) {
+      long previousCount = count;
+      count = waitForValue(description, timeout, counter, value -> value > previousCount);
+    }
+  }
+
   /** Sleeps, and turns an interrupt into an unchecked exception. */
   public static void sleepFor(Duration duration) {
     try {

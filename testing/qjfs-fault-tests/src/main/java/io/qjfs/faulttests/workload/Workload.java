@@ -112,13 +112,16 @@ public final class Workload implements AutoCloseable {
   public void waitForChanges(long changeCount) {
     long startNanos = System.nanoTime();
     long expectedCount = context.statistics.acknowledgedChanges.sum() + changeCount;
-    Polling.waitForValue(
+    Polling.waitForCount(
         expectedCount + " acknowledged changes",
         PROGRESS_TIMEOUT,
+        context.statistics.acknowledgedChanges::sum,
+        expectedCount);
+    Polling.waitForValue(
+        "the acknowledgment of a new change",
+        PROGRESS_TIMEOUT,
         this::getReport,
-        report ->
-            report.acknowledgedChanges() >= expectedCount
-                && hasAcknowledgedChangeSince(startNanos));
+        _ -> hasAcknowledgedChangeSince(startNanos));
   }
 
   /** Stops the clients and checks the remaining rounds. The cluster must be able to serve. */

@@ -40,14 +40,14 @@ class GrayFailureTest extends SharedClusterFixture {
       directClient.getFileStatus(new Path("/"));
       cluster.getNetwork().partitionNode(active, List.of(CLIENTS));
       long expectedCount = workload.getReport().acknowledgedChanges() + 2000;
-      Polling.waitForValue(
+      Polling.waitForCount(
           "forwarded changes",
           TIMEOUT,
           () -> {
             directClient.getFileStatus(new Path("/"));
             return workload.getReport().acknowledgedChanges();
           },
-          count -> count >= expectedCount);
+          expectedCount);
       assertThat(readStatusField(active, "/namespace/journal/epoch")).isEqualTo(epoch);
     }
     // No client reaches the active any more.

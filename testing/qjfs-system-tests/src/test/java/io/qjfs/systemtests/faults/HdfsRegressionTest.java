@@ -118,8 +118,8 @@ class HdfsRegressionTest extends SharedClusterFixture {
   void standbyTakesOverDuringACheckpointTransfer() {
     cluster.getNetwork().partitionNode(active, List.of(standby));
     long txid = readStatusField(standby, "/namespace/appliedTxid");
-    Polling.waitUntil(
-        "a new checkpoint", TIMEOUT, () -> readStatusField(standby, "/lastCheckpoint/txid") > txid);
+    waitUnderLoad(
+        "a new checkpoint", () -> readStatusField(standby, "/lastCheckpoint/txid") > txid);
     cluster.freezeNode(active);
     workload.waitForChanges(100);
   }

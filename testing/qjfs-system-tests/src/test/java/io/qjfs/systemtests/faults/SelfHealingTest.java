@@ -46,8 +46,7 @@ class SelfHealingTest extends SharedClusterFixture {
 
   @Test
   void journalServerRepairsATornTailAndAFlippedBit() throws IOException {
-    Polling.waitUntil(
-        "two segments", TIMEOUT, () -> readStatusField("jn1", "/journal/segmentCount") > 1);
+    waitUnderLoad("two segments", () -> readStatusField("jn1", "/journal/segmentCount") > 1);
     cluster.killNodes(List.of("jn1", active));
     DiskDamage.tearTail(getDataDirectory("jn1"), random);
     DiskDamage.flipBit(
@@ -232,10 +231,8 @@ class SelfHealingTest extends SharedClusterFixture {
     cluster.waitUntilHealthy();
   }
 
-  private static void waitForPurge(String id, long txid) {
-    Polling.waitUntil(
-        id + " to purge txid=" + txid,
-        TIMEOUT,
-        () -> readStatusField(id, "/journal/purgedTxid") >= txid);
+  private void waitForPurge(String id, long txid) {
+    waitUnderLoad(
+        id + " to purge txid=" + txid, () -> readStatusField(id, "/journal/purgedTxid") >= txid);
   }
 }

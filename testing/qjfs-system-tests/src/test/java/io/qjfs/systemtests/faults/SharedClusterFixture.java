@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.Callable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -88,5 +89,18 @@ abstract class SharedClusterFixture {
     assertThat(workload.hasAcknowledgedChangeSince(sinceNanos))
         .as("a change was acknowledged")
         .isFalse();
+  }
+
+  /** For a condition that needs edits. The timeout runs from the last of 20,000 more changes. */
+  void waitUnderLoad(String description, Callable<Boolean> condition) {
+    long maxCount = workload.getReport().acknowledgedChanges() + 20_000;
+    Polling.waitForCount(
+        description,
+        TIMEOUT,
+        () ->
+            condition.call()
+                ? Long.MAX_VALUE
+                : Math.min(workload.getReport().acknowledgedChanges(), maxCount),
+        Long.MAX_VALUE);
   }
 }
