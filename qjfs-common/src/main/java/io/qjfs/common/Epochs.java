@@ -21,6 +21,14 @@ public final class Epochs {
   /** Separates rollbacks that know nothing of each other, such as two restores of one backup. */
   private static final long RANDOM_STRIDE_BOUND = 1L << 22;
 
+  /** From this incarnation on, block IDs are too long for the internal IDs of a block group. */
+  public static final long GROUP_INCARNATION_LIMIT = 1L << 25;
+
+  /** Below {@link #GROUP_INCARNATION_LIMIT}, a random stride uses at most this part of the rest. */
+  private static final int GROUP_STRIDE_DIVISOR = 8;
+
+  private static final long MIN_GROUP_STRIDE_BOUND = 1L << 18;
+
   private Epochs() {}
 
   public static long getIncarnation(long epoch) {
@@ -35,6 +43,10 @@ public final class Epochs {
   public static long drawFirstEpoch(long usedIncarnation, RandomGenerator random) {
     long lowest = usedIncarnation + MIN_STRIDE;
     long bound = Math.min(RANDOM_STRIDE_BOUND, (MAX_INCARNATION - lowest) / 2);
+    if (lowest < GROUP_INCARNATION_LIMIT) {
+      long groupBound = (GROUP_INCARNATION_LIMIT - usedIncarnation) / GROUP_STRIDE_DIVISOR;
+      bound = Math.clamp(groupBound, MIN_GROUP_STRIDE_BOUND, bound);
+    }
     if (bound <= 0) {
       throw new IllegalStateException("No incarnation is left: usedIncarnation=" + usedIncarnation);
     }

@@ -100,7 +100,7 @@ public final class ClientMethods extends MethodTable {
     new ClusterMethods(options, blocks).registerMethods(this);
     new CorruptFileListing(blocks, replicaWaits, clockMillis).registerMethods(this);
     registerRead("listOpenFiles", new OpenFileListing(blocks));
-    SnapshotMethods.registerMethods(this);
+    SnapshotMethods.registerMethods(this, admission);
     new SnapshotListings(blocks).registerMethods(this);
     new DiffMethods(clockMillis).registerMethods(this);
     XattrMethods.registerMethods(this);

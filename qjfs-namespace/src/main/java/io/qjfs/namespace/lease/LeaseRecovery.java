@@ -121,7 +121,7 @@ public final class LeaseRecovery {
             current.targetKeys());
     int index = file.getBlockCount() - 1;
     edit.updateLastBlock(
-        file.getId(), file.getBlockGenerationStamp(index), file.getBlockLength(index), recovery);
+        file, file.getBlockGenerationStamp(index), file.getBlockLength(index), recovery);
   }
 
   private static RemoteError createRecoveryError(PathName path) {

@@ -9,6 +9,7 @@ import io.qjfs.namespace.request.ChangeDescription;
 import io.qjfs.namespace.request.Limits;
 import io.qjfs.namespace.request.Outcomes;
 import io.qjfs.store.edit.EditBuilder;
+import io.qjfs.store.history.RetainedFiles;
 import io.qjfs.store.inode.BlockConstruction;
 import io.qjfs.store.inode.Inode;
 
@@ -39,27 +40,30 @@ final class RecoveryDecisionChange extends GuardedChange {
               BlockReopening.computeNextStamp(
                   blocks, context.getView(), file, file.getBlockCount() - 1, length),
               decision.holderKeys());
-      edit.updateLastBlock(file.getId(), getLastBlockStamp(file), length, truncation);
+      edit.updateLastBlock(file, getLastBlockStamp(file), length, truncation);
     } else {
       completeLastBlock(file, length, edit);
-      edit.closeFile(
-          file.getId(), RollbackRepair.isRepairing(file) ? file.getModificationTime() : timeMillis);
+      if (!RetainedFiles.isRetainedFile(file)) {
+        edit.closeFile(
+            file.getId(),
+            RollbackRepair.isRepairing(file) ? file.getModificationTime() : timeMillis);
+      }
     }
     return Outcomes.EMPTY;
   }
 
   private void completeLastBlock(Inode file, long length, EditBuilder edit) {
     if (length == 0) {
-      edit.truncateBlocks(file.getId(), file.getBlockCount() - 1);
+      edit.removeLastBlock(file);
     } else if (decision.holderKeys().length == 0) {
       // The block is missing. It keeps its stamp, so a replica that returns is never deleted.
-      edit.updateLastBlock(file.getId(), getLastBlockStamp(file), length, null);
+      edit.updateLastBlock(file, getLastBlockStamp(file), length, null);
     } else {
       // The new stamp invalidates every known replica, and a server may get the reports of the
       // recovered ones late. So the journal names their nodes, as for a pipeline.
       BlockConstruction holders = BlockConstruction.ofTargets(decision.holderKeys());
-      edit.updateLastBlock(file.getId(), decision.recoveryId(), length, holders);
-      edit.updateLastBlock(file.getId(), decision.recoveryId(), length, null);
+      edit.updateLastBlock(file, decision.recoveryId(), length, holders);
+      edit.updateLastBlock(file, decision.recoveryId(), length, null);
     }
   }
 

@@ -10,12 +10,9 @@ import io.qjfs.namespace.call.SafeMode;
 import io.qjfs.namespace.request.ChangeDescription;
 import io.qjfs.namespace.request.Outcomes;
 import io.qjfs.store.edit.EditBuilder;
-import io.qjfs.store.encoding.Bytes;
-import io.qjfs.store.history.HistoryKeys;
-import io.qjfs.store.history.HistoryReader;
+import io.qjfs.store.history.RetainedFiles;
 import io.qjfs.store.inode.Inode;
 import io.qjfs.store.inode.NamespaceView;
-import io.qjfs.store.inode.RecordType;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -47,13 +44,12 @@ public final class RetainedBlockRecovery implements BackgroundTask {
     }
     millisSinceScan = 0;
     List<Change> changes = new ArrayList<>();
-    view.scanRecords(
-        RecordType.RETAINED_INCOMPLETE_BLOCK,
-        Bytes.EMPTY,
-        (key, _) -> {
-          long blockId = HistoryKeys.decodeNumber(key, 0);
-          HistoryReader.readDeletedOpenFile(view, blockId, context.inode);
-          long recoveryId = LeaseRecovery.getRecoveryId(context.inode);
+    RetainedFiles.forEachIncompleteBlock(
+        view,
+        context.inode,
+        file -> {
+          long blockId = file.getBlockId(0);
+          long recoveryId = LeaseRecovery.getRecoveryId(file);
           if (recoveryId == 0 || recoveries.needsNewId(blockId, recoveryId)) {
             changes.add(new RecoveryChange(blockId, recoveryId));
           }
@@ -74,7 +70,7 @@ public final class RetainedBlockRecovery implements BackgroundTask {
     @Override
     public byte[] planEdit(CallContext context, long timeMillis, EditBuilder edit) {
       Inode file = context.inode;
-      if (HistoryReader.readDeletedOpenFile(context.getView(), blockId, file)
+      if (RetainedFiles.readIncompleteBlock(context.getView(), blockId, file)
           && LeaseRecovery.getRecoveryId(file) == recoveryId) {
         LeaseRecovery.startBlockRecovery(blocks, context.getView(), file, edit);
       }

@@ -19,9 +19,14 @@ import io.qjfs.protocol.auth.Caller;
 import io.qjfs.protocol.wire.ErrorType;
 import io.qjfs.protocol.wire.RemoteError;
 import io.qjfs.store.edit.EditBuilder;
+import io.qjfs.store.history.FileHistory;
+import io.qjfs.store.history.HistoryKeys;
+import io.qjfs.store.history.RetainedFiles;
+import io.qjfs.store.history.SharedBlock;
 import io.qjfs.store.inode.BlockConstruction;
 import io.qjfs.store.inode.Inode;
 import io.qjfs.store.inode.NamespaceView;
+import io.qjfs.store.inode.RecordType;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -37,7 +42,8 @@ import org.jspecify.annotations.Nullable;
  * stamp after a rollback.
  *
  * <p>No table maps a block to its file, so this scans the namespace in slices whenever the block
- * manager has seen such replicas. A file that a client reads does not wait for the scan.
+ * manager has seen such replicas. A file that a client reads does not wait for the scan. The blocks
+ * that only snapshots keep come last, so the scan also finds a file that is deleted meanwhile.
  */
 public final class RollbackRepair implements BackgroundTask {
   private static final LeaseHolder HOLDER =
@@ -64,6 +70,9 @@ public final class RollbackRepair implements BackgroundTask {
   private final Set<Long> unrepairableBlockIds = new HashSet<>();
 
   private @Nullable SubtreeScan scan;
+
+  /** The inode ID at which the scan continues among the file histories, or 0 before those. */
+  private long nextHistoryId;
 
   public RollbackRepair(BlockService blocks, String superuser) {
     this.blocks = blocks;
@@ -94,15 +103,18 @@ public final class RollbackRepair implements BackgroundTask {
   }
 
   @Override
-  public List<? extends Change> collectChanges(CallContext context, long elapsedMillis) {
+  public List<Change> collectChanges(CallContext context, long elapsedMillis) {
     BlockRecoveries recoveries = blocks.findRecoveries();
     if (recoveries == null
         || !blocks.hasInitialReports()
         || SafeMode.isEnabled(context.getView())) {
       return List.of();
     }
-    List<RepairRequest> requests = new ArrayList<>(pendingRequests);
-    requests.forEach(pendingRequests::remove);
+    List<Change> changes = new ArrayList<>();
+    for (RepairRequest request : new ArrayList<>(pendingRequests)) {
+      pendingRequests.remove(request);
+      changes.add(new RepairChange(request));
+    }
     if (scan == null && recoveries.pollLostAppends()) {
       scan = SubtreeScan.createWithFullPaths();
     }
@@ -113,17 +125,53 @@ public final class RollbackRepair implements BackgroundTask {
     SubtreeScan.Visitor visitor =
         (parent, name, entry) -> {
           if (visitFile(entry)) {
-            requests.add(new RepairRequest(parent.formatPath(name), false));
+            changes.add(new RepairChange(new RepairRequest(parent.formatPath(name), false)));
           }
         };
-    for (; sliceCount > 0 && scan != null && requests.isEmpty(); sliceCount--) {
-      if (scan.scanEntries(context, ROOT, SLICE_WORK_LIMIT, (_, _, _) -> {}, visitor)) {
+    for (; sliceCount > 0 && scan != null && changes.isEmpty(); sliceCount--) {
+      if (nextHistoryId == 0) {
+        nextHistoryId =
+            scan.scanEntries(context, ROOT, SLICE_WORK_LIMIT, (_, _, _) -> {}, visitor) ? 1 : 0;
+      } else if (scanHistories(context, changes)) {
         scan = null;
+        nextHistoryId = 0;
         recoveries.setUnrepairableBlocks(unrepairableBlockIds);
         unrepairableBlockIds.clear();
       }
     }
-    return requests.stream().map(RepairChange::new).toList();
+    return changes;
+  }
+
+  /** Visits the retained blocks of one slice, and returns whether it was the last one. */
+  private boolean scanHistories(CallContext context, List<Change> changes) {
+    int[] remainingWork = {SLICE_WORK_LIMIT};
+    context
+        .getView()
+        .scanRecords(
+            RecordType.FILE_HISTORY,
+            HistoryKeys.encodeKey(nextHistoryId),
+            (key, value) -> {
+              FileHistory history = FileHistory.fromBytes(HistoryKeys.decodeNumber(key, 0), value);
+              for (SharedBlock block : history.blocks.values()) {
+                if (readBlockToRepair(history, block.id, context.inode)) {
+                  changes.add(new RetainedRepairChange(history.inodeId, block.id));
+                }
+              }
+              nextHistoryId = history.inodeId + 1;
+              remainingWork[0] -= 1 + history.blocks.size();
+              return remainingWork[0] > 0;
+            });
+    return remainingWork[0] > 0;
+  }
+
+  /** The source of a running copy must keep its stamp, so its repair waits for a later scan. */
+  private boolean readBlockToRepair(FileHistory history, long blockId, Inode result) {
+    SharedBlock block = history.blocks.get(blockId);
+    if (block == null || !block.isRetained() || history.copyBlockId != 0) {
+      return false;
+    }
+    RetainedFiles.readBlock(history, block, result);
+    return needsRepair(result);
   }
 
   /** Returns whether {@code file} needs a repair, which only its last block can get. */
@@ -182,14 +230,21 @@ public final class RollbackRepair implements BackgroundTask {
   public void startTruncation(CallContext context, PathName path, Inode file, EditBuilder edit)
       throws RemoteError {
     int index = file.getBlockCount() - 1;
+    long[] sourceKeys = BlockReopening.getSourceKeys(blocks, path, file.getBlockId(index));
+    edit.openFile(file, HOLDER.name(), HOLDER.host());
+    truncateReplicas(context, file, sourceKeys, edit);
+  }
+
+  private void truncateReplicas(
+      CallContext context, Inode file, long[] sourceKeys, EditBuilder edit) {
+    int index = file.getBlockCount() - 1;
     var truncation =
         new BlockConstruction(
             BlockConstruction.State.UNDER_TRUNCATION,
             BlockReopening.computeNextStamp(blocks, context.getView(), file),
-            BlockReopening.getSourceKeys(blocks, path, file.getBlockId(index)));
-    edit.openFile(file, HOLDER.name(), HOLDER.host());
+            sourceKeys);
     edit.updateLastBlock(
-        file.getId(), file.getBlockGenerationStamp(index), file.getBlockLength(index), truncation);
+        file, file.getBlockGenerationStamp(index), file.getBlockLength(index), truncation);
   }
 
   /** Returns whether {@link #startTruncation} has opened {@code file}. */
@@ -222,6 +277,34 @@ public final class RollbackRepair implements BackgroundTask {
     @Override
     public ChangeDescription getDescription() {
       return new ChangeDescription(path, null, "rollback repair");
+    }
+  }
+
+  /** Repairs a block that only snapshots keep. */
+  private final class RetainedRepairChange extends GuardedChange {
+    private final long inodeId;
+    private final long blockId;
+
+    RetainedRepairChange(long inodeId, long blockId) {
+      this.inodeId = inodeId;
+      this.blockId = blockId;
+    }
+
+    @Override
+    public byte[] planEdit(CallContext context, long timeMillis, EditBuilder edit) {
+      FileHistory history = FileHistory.findHistory(context.getView(), inodeId);
+      if (history != null && readBlockToRepair(history, blockId, context.inode)) {
+        long[] sourceKeys = blocks.getSourceNodeKeys(blockId);
+        if (sourceKeys.length > 0) {
+          truncateReplicas(context, context.inode, sourceKeys, edit);
+        }
+      }
+      return Outcomes.EMPTY;
+    }
+
+    @Override
+    public ChangeDescription getDescription() {
+      return new ChangeDescription("blk_" + blockId, null, "rollback repair");
     }
   }
 }

@@ -41,6 +41,12 @@ public final class MemoryAdmission {
 
   private static final int BACKGROUND_RESERVE_DIVISOR = 8;
 
+  /** The images that reads save for snapshots may take this fraction of the limit. */
+  private static final int ACCESS_TIME_DIVISOR = 16;
+
+  /** The image of a typical file, with its history. */
+  private static final int IMAGE_BYTES = 160;
+
   private static final long WARNING_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   private enum Table {
@@ -151,6 +157,11 @@ public final class MemoryAdmission {
     return freeBytes
         > Math.min(limits.totalBytes(), usage.getTableBytes() + usage.getFreeAddressBytes())
             / BACKGROUND_RESERVE_DIVISOR;
+  }
+
+  /** Returns whether each of {@code snapshotCount} snapshots can have an image of every file. */
+  public boolean admitsAccessTimes(long fileCount, int snapshotCount) {
+    return fileCount * snapshotCount <= limits.totalBytes() / ACCESS_TIME_DIVISOR / IMAGE_BYTES;
   }
 
   /** Returns the memory of the committed state. Any thread. */

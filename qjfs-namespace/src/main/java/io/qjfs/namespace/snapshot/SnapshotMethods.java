@@ -12,6 +12,7 @@ import io.qjfs.namespace.access.SnapshotRules;
 import io.qjfs.namespace.call.CallContext;
 import io.qjfs.namespace.call.Change;
 import io.qjfs.namespace.call.MethodTable;
+import io.qjfs.namespace.memory.MemoryAdmission;
 import io.qjfs.namespace.request.ChangeDescription;
 import io.qjfs.namespace.request.Limits;
 import io.qjfs.namespace.request.Outcomes;
@@ -54,7 +55,7 @@ public final class SnapshotMethods {
 
   private SnapshotMethods() {}
 
-  public static void registerMethods(MethodTable methods) {
+  public static void registerMethods(MethodTable methods, MemoryAdmission admission) {
     methods.registerChange(
         "allowSnapshot",
         (caller, bytes) ->
@@ -71,7 +72,8 @@ public final class SnapshotMethods {
                 parseMessage(DisallowSnapshotRequestProto.parser(), bytes).getSnapshotRootBytes(),
                 null,
                 SnapshotMethods::disallowSnapshots));
-    methods.registerChange("createSnapshot", Creation::new);
+    methods.registerChange(
+        "createSnapshot", (caller, bytes) -> new Creation(caller, bytes, admission));
     methods.registerChange("renameSnapshot", Rename::new);
     methods.registerChange("deleteSnapshot", Deletion::new);
   }
@@ -210,9 +212,12 @@ public final class SnapshotMethods {
   }
 
   private static final class Creation extends OwnerChange {
-    Creation(Caller caller, byte[] bytes) throws RemoteError {
+    private final MemoryAdmission admission;
+
+    Creation(Caller caller, byte[] bytes, MemoryAdmission admission) throws RemoteError {
       var request = parseMessage(CreateSnapshotRequestProto.parser(), bytes);
       super(caller, request.getSnapshotRootBytes(), request.getSnapshotName());
+      this.admission = admission;
       lookup.getPath().checkLength();
     }
 
@@ -237,7 +242,11 @@ public final class SnapshotMethods {
             ErrorType.SNAPSHOT,
             "The cluster has the maximum number of snapshots: limit=" + MAX_SNAPSHOT_COUNT);
       }
-      edit.createSnapshot(directory, newName.getBytes(UTF_8), timeMillis);
+      boolean keepsAccessTimes =
+          admission.admitsAccessTimes(
+              context.getView().getSummary(NamespaceView.ROOT_DIRECTORY).fileCount(),
+              edit.getSnapshots().getSnapshotCount() + 1);
+      edit.createSnapshot(directory, newName.getBytes(UTF_8), timeMillis, keepsAccessTimes);
       String parentPath = lookup.getDepth() == 0 ? "" : lookup.getPath().toString();
       return CreateSnapshotResponseProto.newBuilder()
           .setSnapshotPath(parentPath + "/.snapshot/" + newName)

@@ -1,9 +1,12 @@
 package io.qjfs.namespace.recovery;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
+import io.qjfs.namespace.lease.BlockedRecovery;
 import io.qjfs.namespace.recovery.ModelDataNode.Status;
 import io.qjfs.store.inode.RecordType;
+import java.util.List;
 import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.DeleteSnapshotResponseProto;
 import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.GetBlockLocationsResponseProto;
 import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.ExtendedBlockProto;
@@ -99,6 +102,57 @@ class SnapshotScenarioTest extends ModelScenario {
     assertThat(cluster.getActive().countRecords(RecordType.RETAINED_INCOMPLETE_BLOCK)).isZero();
     deleteSnapshot();
     assertIsDeleted(file.blockId);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"delete", "truncate", "failover"})
+  void lostAppendIsRepairedAfterTheBlockLeftItsFile(String event) throws Exception {
+    ModelFile file = createClosedFile(3);
+    createSnapshot();
+    int editCount = cluster.getEditCount();
+    file.appendWithStamp(SYNCED_LENGTH);
+    cluster.beginRollback(editCount);
+    if (event.equals("truncate")) {
+      file.truncateFile(0);
+      file.reopenFile();
+    } else {
+      callMethod("delete", "src: '/file' recursive: false");
+    }
+    if (event.equals("failover")) {
+      for (int step = 0;
+          cluster.getActive().countRecords(RecordType.RETAINED_INCOMPLETE_BLOCK) == 0;
+          step++) {
+        assertThat(step).isLessThan(1000);
+        cluster.runStep();
+      }
+      restartServers();
+    }
+    cluster.advanceSeconds(60);
+
+    assertReplicas(SNAPSHOT_PATH, JOURNALED_LENGTH, JOURNALED_LENGTH);
+    assertThat(cluster.getActive().countRecords(RecordType.RETAINED_INCOMPLETE_BLOCK)).isZero();
+    deleteSnapshot();
+    assertIsDeleted(file.blockId);
+  }
+
+  @Test
+  void operatorEndsTheRecoveryOfDeletedFileWithoutHolders() throws Exception {
+    ModelFile file = createSyncedFile(3);
+    file.journalLength(500);
+    createSnapshot();
+    cluster.nodes.forEach(node -> node.status = Status.FROZEN);
+    callMethod("delete", "src: '/file' recursive: false");
+    cluster.advanceSeconds(OUTAGE_SECONDS);
+
+    for (String path : List.of("/", SNAPSHOT_PATH)) {
+      assertThat(cluster.getActive().listBlockedRecoveries(path))
+          .extracting(BlockedRecovery::blockId, BlockedRecovery::journaledLength)
+          .containsExactly(tuple(file.blockId, 500L));
+    }
+    forceRecovery(file);
+    cluster.advanceSeconds(10);
+    assertThat(cluster.getActive().listBlockedRecoveries("/")).isEmpty();
+    assertThat(cluster.getActive().countRecords(RecordType.RETAINED_INCOMPLETE_BLOCK)).isZero();
   }
 
   private void createSnapshot() throws Exception {

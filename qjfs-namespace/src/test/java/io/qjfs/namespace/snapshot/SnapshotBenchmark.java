@@ -114,7 +114,8 @@ public final class SnapshotBenchmark {
         "createSnapshot " + name,
         1,
         () -> {
-          applyEdit(builder -> builder.createSnapshot(root, name.getBytes(UTF_8), TIME_MILLIS));
+          applyEdit(
+              builder -> builder.createSnapshot(root, name.getBytes(UTF_8), TIME_MILLIS, false));
           return false;
         });
   }

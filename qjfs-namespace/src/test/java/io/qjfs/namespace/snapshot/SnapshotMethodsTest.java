@@ -18,7 +18,6 @@ import io.qjfs.store.history.FileHistory;
 import io.qjfs.store.inode.Inode;
 import io.qjfs.store.inode.InodeAttributes;
 import io.qjfs.store.inode.MemoryUsage;
-import io.qjfs.store.inode.NamespaceView;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -263,17 +262,57 @@ class SnapshotMethodsTest {
   }
 
   @Test
-  void readAddsNoImage() throws Exception {
+  void readSavesOneImageForSnapshotsThatKeepAccessTimes() throws Exception {
+    fixture.callMethod(ALICE, "setTimes", "src: '/top/d/sub/file' mtime: 3 atime: 5");
     createSnapshot("s");
-    var file = new Inode();
-    fixture.getView().readDirectory(NamespaceView.ROOT_DIRECTORY, file);
-    for (String name : List.of("top", "d", "sub", "file")) {
-      fixture.getView().lookup(file.getDirectory(), name.getBytes(UTF_8), file);
-    }
-    fixture.commitEdit(edit -> edit.recordAccess(file, 7));
+    readFileAt(fixture, 7);
+    createSnapshotWithoutAccessTimes("t");
+    Inode file = readFileAt(fixture, 9);
 
-    assertThat(fixture.getFileInfo("/top/d/sub/file").getFs().getAccessTime()).isEqualTo(7);
-    assertThat(FileHistory.findHistory(fixture.getView(), file.getId())).isNull();
+    assertThat(getAccessTime(fixture, "/top/d")).isEqualTo(9);
+    assertThat(getAccessTime(fixture, "/top/d/.snapshot/s")).isEqualTo(5);
+    assertThat(getAccessTime(fixture, "/top/d/.snapshot/t")).isEqualTo(3);
+    assertThat(FileHistory.findHistory(fixture.getView(), file.getId()).imageCount).isEqualTo(1);
+  }
+
+  @Test
+  void readAddsNoImageIfImagesOfAllFilesWouldTakeTooMuchMemory() throws Exception {
+    long limitBytes = 64 << 20;
+    try (var limited =
+        new NamespaceFixture(NamespaceFixture.OPTIONS, new MemoryLimits(limitBytes, limitBytes))) {
+      limited.setFeatureLevel(FeatureLevel.LATEST);
+      limited.callMethod(ROOT, "allowSnapshot", "snapshotRoot: '/'");
+      for (int index = 0; index < 100; index++) {
+        limited.callMethod(ROOT, "createSnapshot", "snapshotRoot: '/' snapshotName: '%d'", index);
+      }
+      for (int index = 0; index < 300; index++) {
+        limited.writeFile(ALICE, "/other/f" + index);
+      }
+      limited.writeFile(ALICE, "/top/d/sub/file");
+      limited.callMethod(ALICE, "setTimes", "src: '/top/d/sub/file' mtime: 3 atime: 5");
+      limited.callMethod(ROOT, "createSnapshot", "snapshotRoot: '/' snapshotName: 's'");
+      assertThat(getAccessTime(limited, "/.snapshot/s/top/d")).isEqualTo(3);
+      Inode file = readFileAt(limited, 7);
+
+      assertThat(getAccessTime(limited, "/top/d")).isEqualTo(7);
+      assertThat(getAccessTime(limited, "/.snapshot/s/top/d")).isEqualTo(3);
+      assertThat(FileHistory.findHistory(limited.getView(), file.getId())).isNull();
+    }
+  }
+
+  private void createSnapshotWithoutAccessTimes(String name) {
+    Inode directory = TreeCopy.readInode(fixture.getView(), "/top/d");
+    fixture.commitEdit(edit -> edit.createSnapshot(directory, name.getBytes(UTF_8), 1, false));
+  }
+
+  private static Inode readFileAt(NamespaceFixture fixture, long timeMillis) {
+    Inode file = TreeCopy.readInode(fixture.getView(), "/top/d/sub/file");
+    fixture.commitEdit(edit -> edit.recordAccess(file, timeMillis));
+    return file;
+  }
+
+  private static long getAccessTime(NamespaceFixture fixture, String root) throws Exception {
+    return fixture.getFileInfo(root + "/sub/file").getFs().getAccessTime();
   }
 
   @Test

@@ -48,7 +48,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  * reloads. {@code -Dqjfs.snapshot.seeds=N} runs more seeds.
  */
 class SnapshotModelTest {
-  private static final int STEP_COUNT = 1200;
+  private static final int STEP_COUNT = 1350;
   private static final List<String> ROOTS = List.of("/r1", "/r2");
   private static final String LONG_PREFIX = "l".repeat(240);
   private static final List<String> NAMES =
@@ -132,6 +132,8 @@ class SnapshotModelTest {
         rollBackChanges();
       } else if (choice < 17) {
         addLargeDirectory();
+      } else if (choice >= 92) {
+        recordAccess();
       } else if (choice < 30) {
         fixture.writeFile(ROOT, chooseNewPath(), random.longs(random.nextInt(3), 1, 101).toArray());
       } else {
@@ -140,6 +142,14 @@ class SnapshotModelTest {
       }
     } catch (RemoteError _) {
       // Many random calls are invalid.
+    }
+  }
+
+  private void recordAccess() {
+    List<String> paths = listPaths((_, node) -> !node.isDirectory());
+    if (!paths.isEmpty()) {
+      Inode file = TreeCopy.readInode(fixture.getView(), paths.get(random.nextInt(paths.size())));
+      fixture.commitEdit(edit -> edit.recordAccess(file, file.getAccessTime() + 1));
     }
   }
 

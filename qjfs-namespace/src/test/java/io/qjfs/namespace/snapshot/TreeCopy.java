@@ -50,16 +50,20 @@ record TreeCopy(NavigableMap<String, Node> nodes) {
     }
   }
 
-  /** Reads the store, without any code for snapshots. Open files have their synced length. */
-  static TreeCopy copyCurrent(NamespaceView view, String path) {
+  static Inode readInode(NamespaceView view, String path) {
     var inode = new Inode();
     view.readDirectory(ROOT_DIRECTORY, inode);
     for (String name : path.split("/", -1)) {
       assertThat(name.isEmpty() || view.lookup(inode.getDirectory(), name.getBytes(UTF_8), inode))
           .isTrue();
     }
+    return inode;
+  }
+
+  /** Reads the store, without any code for snapshots. Open files have their synced length. */
+  static TreeCopy copyCurrent(NamespaceView view, String path) {
     var copy = new TreeCopy(new TreeMap<>());
-    copy.addCurrent(view, "", inode);
+    copy.addCurrent(view, "", readInode(view, path));
     return copy;
   }
 

@@ -156,6 +156,10 @@ public final class EditApplier {
       case Opcode.FREE_DETACHED_SUBTREE ->
           directories.freeDetached(
               readExistingDirectory(), operands.readBoundedInt("workLimit", Integer.MAX_VALUE));
+      case Opcode.UPDATE_RETAINED_BLOCK ->
+          preserver.updateRetainedBlock(operands.readVarint(), operands.readVarint(), operands);
+      case Opcode.REMOVE_RETAINED_BLOCK ->
+          preserver.removeRetainedBlock(operands.readVarint(), operands.readVarint());
       case Opcode.COPY_LAST_BLOCK ->
           files.beginBlockCopy(operands.readVarint(), operands.readVarint());
       default -> throw Opcode.createUnknownError(opcode);
@@ -169,7 +173,7 @@ public final class EditApplier {
     switch (opcode) {
       case Opcode.CREATE_SNAPSHOT -> {
         directories.raiseModificationTime(inode.parent, time);
-        snapshots.createSnapshot(inode.parent, inode.getName(), time);
+        snapshots.createSnapshot(inode.parent, inode.getName(), time, operands.readByte() != 0);
       }
       case Opcode.RENAME_SNAPSHOT -> {
         readNonEmptyName(operandInode.name);

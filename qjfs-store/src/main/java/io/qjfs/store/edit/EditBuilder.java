@@ -4,6 +4,7 @@ import io.qjfs.common.FeatureLevel;
 import io.qjfs.store.encoding.ByteWriter;
 import io.qjfs.store.encoding.Bytes;
 import io.qjfs.store.encoding.Name;
+import io.qjfs.store.history.RetainedFiles;
 import io.qjfs.store.history.SnapshotCoverage;
 import io.qjfs.store.inode.BlockConstruction;
 import io.qjfs.store.inode.FeatureLevelRecord;
@@ -113,11 +114,11 @@ public final class EditBuilder {
   }
 
   /**
-   * Sets the access time of a file that was read. Snapshots do not keep the old one, because an
-   * image of every file that is read would exceed the memory.
+   * Sets the access time of a file that was read. It saves an image only for a snapshot that keeps
+   * access times.
    */
   public void recordAccess(Inode file, long accessTime) {
-    if (!getSnapshots().hasSnapshots()) {
+    if (!getSnapshots().hasSnapshots() || getSnapshots().mayShareAccessTime(file)) {
       setTimes(file, file.modificationTime, accessTime);
       return;
     }
@@ -166,6 +167,36 @@ public final class EditBuilder {
     writeBlockState(generationStamp, length, construction);
     endPrimitive(Opcode.UPDATE_LAST_BLOCK);
     cost.updateLastBlock(inodeId, construction);
+  }
+
+  /**
+   * Like the other {@code updateLastBlock}, also for a {@code file} that {@link
+   * RetainedFiles#readBlock} has loaded.
+   */
+  public void updateLastBlock(
+      Inode file, long generationStamp, long length, @Nullable BlockConstruction construction) {
+    if (RetainedFiles.isRetainedFile(file)) {
+      writeRetainedBlock(file);
+      writeBlockState(generationStamp, length, construction);
+      endPrimitive(Opcode.UPDATE_RETAINED_BLOCK);
+    } else {
+      updateLastBlock(file.id, generationStamp, length, construction);
+    }
+  }
+
+  /** Removes the incomplete last block of an open file or of {@link RetainedFiles}. */
+  public void removeLastBlock(Inode file) {
+    if (RetainedFiles.isRetainedFile(file)) {
+      writeRetainedBlock(file);
+      endPrimitive(Opcode.REMOVE_RETAINED_BLOCK);
+    } else {
+      truncateBlocks(file.id, file.getBlockCount() - 1);
+    }
+  }
+
+  private void writeRetainedBlock(Inode file) {
+    operands.writeVarint(file.id);
+    operands.writeVarint(file.getBlockId(0));
   }
 
   /** Removes all but the first {@code blockCount} blocks of an open file. */
@@ -249,9 +280,10 @@ public final class EditBuilder {
   }
 
   /** Adds a snapshot with an unused name to a snapshottable directory. It consumes an inode ID. */
-  public void createSnapshot(Inode directory, byte[] name, long time) {
+  public void createSnapshot(Inode directory, byte[] name, long time, boolean keepsAccessTimes) {
     writeLocation(directory.directory, name, name.length);
     operands.writeVarint(time);
+    operands.writeByte(keepsAccessTimes ? 1 : 0);
     endPrimitive(Opcode.CREATE_SNAPSHOT);
     cost.addDirectory(directory.attributes, name);
   }

@@ -12,7 +12,6 @@ import io.qjfs.store.inode.EntryType;
 import io.qjfs.store.inode.Inode;
 import io.qjfs.store.inode.MemoryAccounts;
 import io.qjfs.store.inode.MemoryCharges;
-import io.qjfs.store.inode.Opcode;
 import io.qjfs.store.inode.OpenFile;
 import io.qjfs.store.preservation.Preserver;
 import io.qjfs.store.table.DirectoryRow;
@@ -72,7 +71,7 @@ final class FileEditor {
     }
   }
 
-  /** Sets the access time, also in the snapshots that have no image of the file. */
+  /** Sets the access time without saving an image. */
   void recordAccess(Inode file, long accessTime) {
     loadFile(file);
     addToSummary(file, -1);
@@ -107,10 +106,6 @@ final class FileEditor {
   }
 
   void applyBlockPrimitive(long inodeId, int opcode, ByteReader operands) {
-    if (opcode == Opcode.UPDATE_LAST_BLOCK && isDeletedFile(inodeId)) {
-      preserver.updateRetainedBlock(inodeId, operands);
-      return;
-    }
     OpenFile oldFile = requireOpenFile(inodeId);
     preserver.preserveFile(oldFile);
     OpenFile file = beginBlockUpdate(oldFile);
@@ -126,10 +121,6 @@ final class FileEditor {
   }
 
   void truncateBlocks(long inodeId, int blockCount) {
-    if (isDeletedFile(inodeId)) {
-      preserver.removeRetainedBlock(inodeId);
-      return;
-    }
     OpenFile oldFile = requireOpenFile(inodeId);
     if (oldFile.blockCount <= blockCount) {
       return;
@@ -148,9 +139,6 @@ final class FileEditor {
   }
 
   void closeFile(long inodeId, long modificationTime) {
-    if (isDeletedFile(inodeId)) {
-      return;
-    }
     OpenFile file = requireOpenFile(inodeId);
     preserver.preserveFile(file);
     scratch.parent = file.header.parent();
@@ -265,15 +253,6 @@ final class FileEditor {
     counters.releasedOpenFileBytes += MemoryCharges.computeOpenFileBytes(file);
     counters.openFileCount--;
     openFiles.removeFile(file);
-  }
-
-  /**
-   * The recovery of an incomplete block that only snapshots keep uses an open file's primitives.
-   */
-  private boolean isDeletedFile(long inodeId) {
-    return counters.hasSnapshotHistory
-        && openFiles.findFile(inodeId, Long.MAX_VALUE) == null
-        && preserver.isDeletedFile(inodeId);
   }
 
   private OpenFile requireOpenFile(long inodeId) {

@@ -64,16 +64,6 @@ public final class FileHistory {
         : null;
   }
 
-  /** Returns the block that a deleted file was writing, or null. */
-  public @Nullable SharedBlock findRetainedIncompleteBlock() {
-    for (SharedBlock block : blocks.values()) {
-      if (block.isRetained() && block.construction != null) {
-        return block;
-      }
-    }
-    return null;
-  }
-
   /** Returns the space of the blocks that a truncation has removed. */
   public SnapshotUsage computeUsage() {
     long space = 0;
@@ -97,7 +87,7 @@ public final class FileHistory {
     accounts.addDelta(attributes.accountKey, sign * imageBytes, 0, sign * indexBytes);
   }
 
-  private static FileHistory fromBytes(long inodeId, byte[] value) {
+  public static FileHistory fromBytes(long inodeId, byte[] value) {
     ByteReader input = HistoryKeys.openValue(value);
     int length = input.readLength();
     var history =

@@ -1,6 +1,5 @@
 package io.qjfs.store.history;
 
-import static io.qjfs.store.inode.NamespaceView.NO_DIRECTORY;
 import static java.util.Objects.requireNonNull;
 
 import io.qjfs.store.encoding.Bytes;
@@ -73,34 +72,6 @@ public final class HistoryReader {
   public static boolean hasDeletedSnapshots(NamespaceView view) {
     return view.hasUsedSnapshots()
         && findKey(view, RecordType.DELETED_SNAPSHOT, Bytes.EMPTY) != null;
-  }
-
-  /**
-   * Loads a deleted file that a snapshot keeps with the incomplete block {@code blockId}. It is
-   * open, and has only that block and no holder. Returns false if there is none.
-   */
-  public static boolean readDeletedOpenFile(NamespaceView view, long blockId, Inode result) {
-    byte[] value =
-        view.getRecord(RecordType.RETAINED_INCOMPLETE_BLOCK, HistoryKeys.encodeKey(blockId));
-    if (value == null) {
-      return false;
-    }
-    FileHistory history =
-        requireNonNull(FileHistory.findHistory(view, HistoryKeys.decodeNumber(value, 0)));
-    SharedBlock block = requireNonNull(history.blocks.get(blockId));
-    result.type = EntryType.OPEN_FILE;
-    result.id = history.inodeId;
-    result.parent = NO_DIRECTORY;
-    result.name.setLength(0);
-    result.attributes = history.attributes;
-    result.modificationTime = 0;
-    result.extension = Bytes.EMPTY;
-    result.holder = Bytes.EMPTY;
-    result.clientMachine = Bytes.EMPTY;
-    result.construction = block.construction;
-    result.blocks.clear();
-    result.blocks.addBlock(blockId, block.generationStamp, block.length);
-    return true;
   }
 
   /** Returns up to {@code limit} versions of a directory, from {@code firstLabel} on. */
@@ -225,6 +196,10 @@ public final class HistoryReader {
       return entry == null
           ? isInUse && view.lookup(directory.number(), name, current)
           : !entry.isAbsent();
+    }
+
+    boolean hasChanged(byte[] name) {
+      return findEntry(name) != null;
     }
 
     /** Returns null if the name has not changed since the snapshot. */

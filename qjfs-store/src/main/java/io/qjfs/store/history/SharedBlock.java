@@ -38,6 +38,10 @@ public final class SharedBlock {
     return state != State.LIVE;
   }
 
+  public boolean isRetainedIncomplete() {
+    return isRetained() && construction != null;
+  }
+
   /** Copies the stamp, the length and the construction of the block at {@code index}. */
   public void copyFrom(Inode file, int index) {
     generationStamp = file.getBlockGenerationStamp(index);

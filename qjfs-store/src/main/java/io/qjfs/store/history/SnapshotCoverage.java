@@ -51,6 +51,7 @@ public final class SnapshotCoverage {
   private final Inode scratch = new Inode();
   private final Int2ObjectHashMap<NavigableSet<Long>> labelsByRoot = new Int2ObjectHashMap<>();
   private final NavigableSet<Long> labels = new TreeSet<>();
+  private final NavigableSet<Long> accessTimeLabels = new TreeSet<>();
   private Int2ObjectHashMap<Coverage> cache = new Int2ObjectHashMap<>();
   private long lastLabel;
 
@@ -61,18 +62,24 @@ public final class SnapshotCoverage {
   /** Must follow a load and a rollback. */
   public void reloadSnapshots() {
     labels.clear();
+    accessTimeLabels.clear();
     labelsByRoot.clear();
     clearCache();
     view.forEachRecord(
         RecordType.SNAPSHOT_LABEL,
         (key, value) ->
             addSnapshot(
-                (int) HistoryKeys.decodeNumber(value, 0), HistoryKeys.decodeNumber(key, 0)));
+                (int) HistoryKeys.decodeNumber(value, 0),
+                HistoryKeys.decodeNumber(key, 0),
+                HistoryKeys.decodeNumber(value, 1) != 0));
     lastLabel = SnapshotCounters.readFrom(view).lastLabel();
   }
 
-  public void addSnapshot(int root, long label) {
+  public void addSnapshot(int root, long label, boolean keepsAccessTimes) {
     labels.add(label);
+    if (keepsAccessTimes) {
+      accessTimeLabels.add(label);
+    }
     labelsByRoot.computeIfAbsent(root, _ -> new TreeSet<>()).add(label);
     lastLabel = label;
     clearCache();
@@ -80,6 +87,7 @@ public final class SnapshotCoverage {
 
   public void removeSnapshot(int root, long label) {
     labels.remove(label);
+    accessTimeLabels.remove(label);
     NavigableSet<Long> rootLabels = requireNonNull(labelsByRoot.get(root));
     rootLabels.remove(label);
     if (rootLabels.isEmpty()) {
@@ -95,6 +103,21 @@ public final class SnapshotCoverage {
 
   public boolean hasSnapshots() {
     return !labels.isEmpty();
+  }
+
+  public int getSnapshotCount() {
+    return labels.size();
+  }
+
+  /**
+   * Returns false only if no snapshot that {@link Snapshot#keepsAccessTimes} reads the current
+   * entry of {@code file}. A later snapshot without access times does not make it true again.
+   */
+  public boolean mayShareAccessTime(Inode file) {
+    return accessTimeLabels.higher(file.id) != null
+        && !new HistoryReader(view)
+            .openEntries(getCoverage(file.parent).directory, accessTimeLabels.last())
+            .hasChanged(file.getName());
   }
 
   /** Returns whether any snapshot has a label above {@code after}, up to {@code through}. */

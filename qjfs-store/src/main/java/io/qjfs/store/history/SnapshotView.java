@@ -277,6 +277,8 @@ public final class SnapshotView extends ForwardingView {
       child.directory =
           addNode(
               new PastDirectory(number, DirectoryId.fromInode(child), parent.snapshot(), false));
+    } else if (!parent.snapshot().keepsAccessTimes()) {
+      child.accessTime = child.modificationTime;
     }
   }
 

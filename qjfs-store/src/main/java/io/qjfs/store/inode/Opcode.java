@@ -39,6 +39,8 @@ public final class Opcode {
   public static final int COPY_LAST_BLOCK = 45;
   public static final int RECORD_ACCESS = 46;
   public static final int FREE_DETACHED_SUBTREE = 47;
+  public static final int UPDATE_RETAINED_BLOCK = 48;
+  public static final int REMOVE_RETAINED_BLOCK = 49;
 
   // Local: only EditCompactor writes these, and they are never journaled.
   public static final int SET_EARLY_TIMES = 250;

@@ -42,10 +42,11 @@ final class FileHistoryEditor {
     FileHistory history = FileHistory.findHistory(latest, inodeId);
     if (history != null) {
       addCharges(history, -1);
-      SharedBlock incomplete = history.findRetainedIncompleteBlock();
-      if (incomplete != null) {
-        records.removeRecord(
-            RecordType.RETAINED_INCOMPLETE_BLOCK, HistoryKeys.encodeKey(incomplete.id));
+      for (SharedBlock block : history.blocks.values()) {
+        if (block.isRetainedIncomplete()) {
+          records.removeRecord(
+              RecordType.RETAINED_INCOMPLETE_BLOCK, HistoryKeys.encodeKey(block.id));
+        }
       }
     }
     return history;
@@ -65,10 +66,11 @@ final class FileHistoryEditor {
     }
     addCharges(history, 1);
     records.putRecord(RecordType.FILE_HISTORY, key, history.toBytes());
-    SharedBlock incomplete = history.findRetainedIncompleteBlock();
-    if (incomplete != null) {
-      records.putRecord(
-          RecordType.RETAINED_INCOMPLETE_BLOCK, HistoryKeys.encodeKey(incomplete.id), key);
+    for (SharedBlock block : history.blocks.values()) {
+      if (block.isRetainedIncomplete()) {
+        records.putRecord(
+            RecordType.RETAINED_INCOMPLETE_BLOCK, HistoryKeys.encodeKey(block.id), key);
+      }
     }
   }
 

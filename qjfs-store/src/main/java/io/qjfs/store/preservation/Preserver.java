@@ -187,16 +187,10 @@ public final class Preserver {
     }
   }
 
-  /** Returns whether snapshots keep a file that was deleted. */
-  public boolean isDeletedFile(long inodeId) {
-    FileHistory history = FileHistory.findHistory(latest, inodeId);
-    return history != null && history.isDeleted;
-  }
-
-  /** Applies {@link Opcode#UPDATE_LAST_BLOCK} to the incomplete block of a deleted file. */
-  public void updateRetainedBlock(long inodeId, ByteReader operands) {
+  /** Replaces the stamp, length and state of a block that only snapshots keep. */
+  public void updateRetainedBlock(long inodeId, long blockId, ByteReader operands) {
     FileHistory history = requireHistory(inodeId);
-    SharedBlock block = requireIncompleteBlock(history);
+    SharedBlock block = requireRetainedBlock(history, blockId);
     block.generationStamp = operands.readVarint();
     block.length = operands.readVarint();
     BlockConstruction construction = BlockConstruction.readOptional(operands);
@@ -218,10 +212,10 @@ public final class Preserver {
     finishBlockUpdate(history);
   }
 
-  /** Removes the incomplete block of a deleted file, of which a recovery has found no byte. */
-  public void removeRetainedBlock(long inodeId) {
+  /** Removes a retained block of which a recovery has found no byte. */
+  public void removeRetainedBlock(long inodeId, long blockId) {
     FileHistory history = requireHistory(inodeId);
-    SharedBlock block = requireIncompleteBlock(history);
+    SharedBlock block = requireRetainedBlock(history, blockId);
     files.removeBlock(history, block.id, block.generationStamp);
     finishBlockUpdate(history);
   }
@@ -367,10 +361,11 @@ public final class Preserver {
     return history;
   }
 
-  private static SharedBlock requireIncompleteBlock(FileHistory history) {
-    SharedBlock block = history.findRetainedIncompleteBlock();
-    if (block == null) {
-      throw new StoreFormatException("File is not open: inodeId=" + history.inodeId);
+  private static SharedBlock requireRetainedBlock(FileHistory history, long blockId) {
+    SharedBlock block = history.blocks.get(blockId);
+    if (block == null || !block.isRetained()) {
+      throw new StoreFormatException(
+          "Block is not retained: inodeId=%d, blockId=%d".formatted(history.inodeId, blockId));
     }
     return block;
   }

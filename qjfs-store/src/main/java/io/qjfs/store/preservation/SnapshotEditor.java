@@ -45,22 +45,27 @@ public final class SnapshotEditor {
     addCounts(directory, isSnapshottable ? 1 : -1, 0);
   }
 
-  public void createSnapshot(int directory, byte[] name, long time) {
+  public void createSnapshot(int directory, byte[] name, long time, boolean keepsAccessTimes) {
     SnapshotCounters counters = SnapshotCounters.readFrom(latest);
     long label = ++latest.counters.lastInodeId;
     new SnapshotCounters(label, counters.snapshotCount() + 1, counters.lastTableId())
         .writeTo(records);
-    addName(directory, name, new Snapshot(label, counters.snapshotCount(), time));
+    addName(directory, name, new Snapshot(label, counters.snapshotCount(), time, keepsAccessTimes));
     records.putRecord(
-        RecordType.SNAPSHOT_LABEL, HistoryKeys.encodeKey(label), HistoryKeys.encodeKey(directory));
-    latest.snapshots.addSnapshot(directory, label);
+        RecordType.SNAPSHOT_LABEL,
+        HistoryKeys.encodeKey(label),
+        HistoryKeys.encodeKey(directory, keepsAccessTimes ? 1 : 0));
+    latest.snapshots.addSnapshot(directory, label, keepsAccessTimes);
     latest.counters.hasSnapshotHistory = true;
     addCounts(directory, 0, 1);
   }
 
   public void renameSnapshot(int directory, byte[] oldName, byte[] newName, long time) {
     Snapshot snapshot = removeName(directory, oldName);
-    addName(directory, newName, new Snapshot(snapshot.label(), snapshot.number(), time));
+    addName(
+        directory,
+        newName,
+        new Snapshot(snapshot.label(), snapshot.number(), time, snapshot.keepsAccessTimes()));
   }
 
   /** Makes a snapshot invisible. {@link SnapshotCleaner} frees it later. */

@@ -111,6 +111,8 @@ public final class EditCompactor {
             Opcode.FREE_SNAPSHOTS,
             Opcode.COPY_LAST_BLOCK,
             Opcode.RECORD_ACCESS,
+            Opcode.UPDATE_RETAINED_BLOCK,
+            Opcode.REMOVE_RETAINED_BLOCK,
             Opcode.FREE_DETACHED_SUBTREE ->
             result.hasSnapshotPrimitives = true;
         default -> throw Opcode.createUnknownError(opcode);

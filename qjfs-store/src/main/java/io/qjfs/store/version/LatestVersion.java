@@ -3,6 +3,7 @@ package io.qjfs.store.version;
 import io.qjfs.store.encoding.Bytes;
 import io.qjfs.store.heap.VersionedAllocator;
 import io.qjfs.store.history.HistoryReader;
+import io.qjfs.store.history.RetainedFiles;
 import io.qjfs.store.history.SnapshotCoverage;
 import io.qjfs.store.inode.BlockEventQueue;
 import io.qjfs.store.inode.BlockListener;
@@ -163,7 +164,7 @@ public final class LatestVersion extends AbstractView {
   @Override
   public boolean readFileOfIncompleteBlock(long blockId, Inode result) {
     return readOpenFile(tables.openFiles.findInodeId(blockId), result)
-        || HistoryReader.readDeletedOpenFile(this, blockId, result);
+        || RetainedFiles.readIncompleteBlock(this, blockId, result);
   }
 
   @Override

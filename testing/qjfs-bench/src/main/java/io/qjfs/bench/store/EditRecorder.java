@@ -83,7 +83,7 @@ final class EditRecorder {
     } else if (txid % editsPerSnapshot == 2) {
       view.readDirectory(ROOT_DIRECTORY, inode);
       edit.setSnapshottable(inode, true);
-      edit.createSnapshot(inode, ("s" + txid).getBytes(US_ASCII), timeMillis);
+      edit.createSnapshot(inode, ("s" + txid).getBytes(US_ASCII), timeMillis, false);
     }
   }
 
