@@ -21,7 +21,9 @@ The record narrows to one internal block, which is a block with the replication 
 proof, and `ReplicaUpdater`, the exclusions, copies and recovery commands needed a few lines each.
 
 The price is the ID range: `1 << 63 | ID << 4 | index` leaves 59 bits, so incarnations from 2^25 on cannot allocate groups. A rollback adds up to 2^22.
-A smaller stride would weaken the separation of two restores of one backup, so the limit stays, with a clear error.
+A smaller stride weakens the separation of two restores of one backup, so the first version accepted 7 rollbacks at worst and 15 on average (2,000 simulated
+clusters). The random part is now an eighth of what is left, and at least 2^18: 25 at worst and 47 on average, with an unchanged first rollback.
+IDs modulo 2^59 would remove the limit, but every conversion of an internal ID would then need the index.
 
 ## What reading HDFS changed
 

@@ -28,8 +28,7 @@ Only the last one was built. The others were rejected on paper.
 
 ## Decisions that were not obvious
 
-- **Reads do not save access times.** The first version did, as HDFS does by default. The site reads each of its 400 million files about once a
-  day, which is 60 GB per daily snapshot. Not updating the times at all would make cold files of everything.
+- **Most snapshots have no access times.** See [below](#access-times).
 - **A recursive delete adds memory.** An image is three times as large as the inode that it replaces, so a mistaken `rm -r /` could have
   exhausted the memory of every server, in exactly the case that snapshots are for. A detached subtree is readable in place, so its freeing now
   pauses below an eighth of free memory. Keeping unchanged subtrees detached for good would be better still, but then every `readOpenFile`
@@ -40,6 +39,28 @@ Only the last one was built. The others were rejected on paper.
 - **No highest replication.** A load reports a shared block with its file's replication, before it has seen the history.
 - **A diff scans the entries of a directory that has a changed subdirectory.** Edits name directories by number, and only the parent's tree has
   the name. Storing it would move that scan to the sequencer, once for each changed subdirectory.
+
+## Access times
+
+The site reads each of its 400 million files about once a day. Even at 3 bytes each, the old times of 30 daily snapshots are 36 GB. So at that size one of
+three things must go: that a snapshot never changes, that it has the access times of its moment, or that the current ones are right.
+
+| Option | Result |
+|---|---|
+| Save an image on each read, as HDFS does by default | The first version. 60 GB per daily snapshot. |
+| Save none, as HDFS does with `skip.capture.accesstime-only-change` | The second version. A snapshot showed later times, which broke its promise. |
+| Skip the update of a file in a snapshot, always or beyond a budget | Not built. Files in use would look cold, and operators delete those. |
+| Snapshots always show the modification time | Not built. Differs from HDFS even where the images cost nothing. |
+| **Each snapshot decides at its creation** | Chosen. It keeps the times if images of all files fit in 1/16 of the memory limit, and otherwise shows the modification time. |
+
+The rule counts the cluster's files and not the directory's, because thousands of small snapshottable directories cost as much as one large one.
+A file gets at most one image for each snapshot that keeps times, so reads need no check of the memory.
+
+## Retained blocks in recovery
+
+The recovery of a deleted open file first reused the primitives of an open file, which name only the inode. That could not repair a lost append:
+the block may be complete, a file may have several, and after a truncation the file itself may be open again. Opcodes 48 and 49 name the block.
+Until then such a block stayed unreadable, and made the active scan the namespace again and again.
 
 ## Mistakes
 

@@ -191,3 +191,4 @@ the verdicts on the bugs that were known at commit 988b1ed.
 - [The history model ignored the length of a complete that returns false](model-ignored-deferred-complete.md)
 - [Simulated nodes sent no report to a slow server](simulator-starves-reports.md)
 - [Tests that fixes made less strict](weakened-tests.md)
+- [A read of an erasure-coded file ended in the client's NullPointerException](striped-read-null-pointer.md)
