@@ -11,11 +11,17 @@ import org.apache.hadoop.hdfs.DistributedFileSystem;
 
 /**
  * Measures the site's calls while the root has snapshots, while the large subtree is deleted below
- * them, during a diff, and while the snapshots are freed.
+ * them, during a diff, and while the snapshots are freed. Under load, either freeing would take
+ * over half an hour at scale 1, so the load pauses for the rest of it.
  */
 final class SnapshotScenario {
   private static final Path ROOT = new Path("/");
   private static final int SNAPSHOT_COUNT = 30;
+
+  private static final int IDLE_SECONDS = 3;
+
+  /** Freeing takes about 100 edits per second, and other background work a few per minute. */
+  private static final int MAX_IDLE_EDITS = 5;
 
   private final ScenarioRun run;
   private final DistributedFileSystem fileSystem;
@@ -80,7 +86,8 @@ final class SnapshotScenario {
 
     fileSystem.delete(new Path(subtree.getPath()), true);
     run.getResult().putValue("deletedFiles", subtree.getSummary().fileCount());
-    recordSample("delete", run.measureLoad(run.getSeconds()));
+    finishFreeing("delete");
+    run.getLoad().startSiteLoad();
     long keptCount =
         fileSystem.getContentSummary(new Path("/.snapshot/s0" + subtree.getPath())).getFileCount();
     if (keptCount != subtree.getSummary().fileCount()) {
@@ -102,16 +109,31 @@ final class SnapshotScenario {
     run.getResult().putFigure("diffSeconds", ScenarioRun.getSecondsSince(startNanos));
     recordSample("diff", run.getLoad().takeSample());
 
-    startNanos = System.nanoTime();
     for (int index = 0; index <= SNAPSHOT_COUNT; index++) {
       fileSystem.deleteSnapshot(ROOT, "s" + index);
     }
-    while (fileSystem.getContentSummary(ROOT).getSnapshotFileCount() > 0) {
-      ScenarioRun.sleepSeconds(0.2);
+    finishFreeing("freeing");
+    long unfreedCount = fileSystem.getContentSummary(ROOT).getSnapshotFileCount();
+    if (unfreedCount != 0) {
+      run.getLoad().recordWrongAnswer("Files of deleted snapshots: expected=0, actual=" + unfreedCount);
     }
-    run.getResult().putFigure("freeingSeconds", ScenarioRun.getSecondsSince(startNanos));
-    recordSample("freeing", run.getLoad().takeSample());
     fileSystem.disallowSnapshot(ROOT);
+  }
+
+  /** Measures the calls since the last sample, stops the load, and waits for the background work. */
+  private void finishFreeing(String phaseName) throws IOException {
+    long startNanos = System.nanoTime();
+    ScenarioRun.sleepSeconds(run.getSeconds());
+    recordSample(phaseName, run.finishLoad());
+    String activeId = run.findActive();
+    long txid = run.getAdmin().getAppliedTxid(activeId);
+    long previousTxid;
+    do {
+      ScenarioRun.sleepSeconds(IDLE_SECONDS);
+      previousTxid = txid;
+      txid = run.getAdmin().getAppliedTxid(activeId);
+    } while (txid - previousTxid > MAX_IDLE_EDITS);
+    run.getResult().putFigure(phaseName + "Seconds", ScenarioRun.getSecondsSince(startNanos));
   }
 
   private void recordSample(String name, LoadSample sample) {
