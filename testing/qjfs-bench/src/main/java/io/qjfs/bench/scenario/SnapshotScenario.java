@@ -115,12 +115,15 @@ final class SnapshotScenario {
     finishFreeing("freeing");
     long unfreedCount = fileSystem.getContentSummary(ROOT).getSnapshotFileCount();
     if (unfreedCount != 0) {
-      run.getLoad().recordWrongAnswer("Files of deleted snapshots: expected=0, actual=" + unfreedCount);
+      run.getLoad()
+          .recordWrongAnswer("Files of deleted snapshots: expected=0, actual=" + unfreedCount);
     }
     fileSystem.disallowSnapshot(ROOT);
   }
 
-  /** Measures the calls since the last sample, stops the load, and waits for the background work. */
+  /**
+   * Measures the calls since the last sample, stops the load, and waits for the background work.
+   */
   private void finishFreeing(String phaseName) throws IOException {
     long startNanos = System.nanoTime();
     ScenarioRun.sleepSeconds(run.getSeconds());
