@@ -21,6 +21,15 @@ public interface CallForwarder {
    */
   boolean tryForwardCall(RpcCall call, boolean isRead, Runnable localDispatch);
 
+  /**
+   * Returns whether to forward a retried call although its client may be able to use the active. A
+   * rejection would send the client through its backoff to what may be another standby.
+   */
+  boolean admitRetry(RpcCall call);
+
+  /** Like {@link #tryForwardCall}, but from the start of an epoch. See {@link #admitRetry}. */
+  boolean tryForwardRetry(RpcCall call, boolean isRead, Runnable localDispatch);
+
   /** Records that this standby has answered a client's call with StandbyException. */
   void recordRejection(RpcCall call);
 

@@ -119,7 +119,7 @@ final class CallReceiver implements ForwardingChannel.Listener {
    * Most calls of a pipelining client time out in its socket, where the active has not read them.
    */
   private boolean hasDirectContact(RpcCall call) {
-    long ageNanos = directRetries.getClientAge(call, eventLoop.getTimeNanos());
+    long ageNanos = directRetries.getClientAge(call, 0, eventLoop.getTimeNanos());
     return ageNanos != RecentCalls.ABSENT && ageNanos < DIRECT_CONTACT_NANOS;
   }
 

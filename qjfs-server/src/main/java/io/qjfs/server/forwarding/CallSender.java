@@ -35,7 +35,8 @@ final class CallSender implements ForwardingChannel.Listener {
     CLOSED
   }
 
-  private record PendingCall(RpcCall rpc, boolean isRead, Runnable localDispatch, long sizeBytes) {}
+  private record PendingCall(
+      RpcCall rpc, boolean isRead, boolean isMetered, Runnable localDispatch, long sizeBytes) {}
 
   private final TaskScheduler eventLoop;
   private final ForwardingPolicy policy;
@@ -60,7 +61,8 @@ final class CallSender implements ForwardingChannel.Listener {
     return state == State.CLOSED;
   }
 
-  void addCall(RpcCall rpc, boolean isRead, Runnable localDispatch) {
+  /** {@code isMetered} is false for a call that says nothing about the active's reachability. */
+  void addCall(RpcCall rpc, boolean isRead, boolean isMetered, Runnable localDispatch) {
     String user = rpc.getCaller().user();
     long userBytes = pendingBytesByUser.getOrDefault(user, 0L);
     if (pendingBytes >= MAX_PENDING_BYTES || userBytes >= MAX_USER_BYTES) {
@@ -74,7 +76,8 @@ final class CallSender implements ForwardingChannel.Listener {
       return;
     }
     long sizeBytes = (long) CALL_OVERHEAD_BYTES + rpc.getRequest().length;
-    pendingCalls.put(++lastSequence, new PendingCall(rpc, isRead, localDispatch, sizeBytes));
+    pendingCalls.put(
+        ++lastSequence, new PendingCall(rpc, isRead, isMetered, localDispatch, sizeBytes));
     pendingBytes += sizeBytes;
     pendingBytesByUser.put(user, userBytes + sizeBytes);
     if (state == State.OPEN) {
@@ -98,8 +101,10 @@ final class CallSender implements ForwardingChannel.Listener {
         pendingCalls.forEach((sequence, call) -> sendCall(sequence, call.rpc()));
       }
       case ForwardingMessage.Success success -> {
+        if (requireNonNull(pendingCalls.get(success.sequence())).isMetered()) {
+          policy.meter.recordServedCall();
+        }
         RpcCall rpc = removeCall(success.sequence());
-        policy.meter.recordServedCall();
         try {
           rpc.beginReply().writeBytes(success.response().asReadOnlyByteBuffer());
           rpc.sendReply();

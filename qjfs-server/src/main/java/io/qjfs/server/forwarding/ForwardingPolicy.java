@@ -37,11 +37,19 @@ final class ForwardingPolicy {
   private static final long THROTTLE_DURATION_NANOS = SECONDS.toNanos(1);
   private static final long THROTTLED_INTERVAL_NANOS = MILLISECONDS.toNanos(20);
 
+  // A client's retries are forwarded for a second in each minute. Otherwise no call of a client
+  // that
+  // cannot reach the active would return, and an overload would feed itself.
+  private static final long RETRY_WINDOW_NANOS = SECONDS.toNanos(1);
+  private static final long RETRY_WINDOW_INTERVAL_NANOS = MINUTES.toNanos(1);
+
   private record Period(long epoch, long endNanos) {}
 
   final ForwardingMeter meter = new ForwardingMeter();
 
+  private final int serverCount;
   private final RecentCalls rejectedCalls = new RecentCalls();
+  private final RecentCalls retryWindows = new RecentCalls();
   private final SequencedMap<ClientKey, Period> periods = new LinkedHashMap<>();
   private @Nullable Long refusalNanos;
   private long periodStartNanos;
@@ -51,6 +59,10 @@ final class ForwardingPolicy {
 
   /** Whether every server can read a caller context in a forwarded call. */
   private volatile boolean includesContexts;
+
+  ForwardingPolicy(int serverCount) {
+    this.serverCount = serverCount;
+  }
 
   void setFeatureLevel(FeatureLevel level) {
     includesContexts = level.includes(FeatureLevel.NODE_ADMINISTRATION);
@@ -98,6 +110,23 @@ final class ForwardingPolicy {
       periods.pollFirstEntry();
     }
     return true;
+  }
+
+  /** Implements {@code CallForwarder.admitRetry}. Without a {@code holder}, the call waits. */
+  boolean admitRetry(RpcCall call, @Nullable ActiveServer holder, long nowNanos) {
+    // With two servers, a rejection sends the client to the active.
+    if (serverCount <= 2 || isStale) {
+      return false;
+    }
+    if (holder == null) {
+      return true;
+    }
+    long ageNanos = retryWindows.getClientAge(call, holder.epoch(), nowNanos);
+    if (ageNanos == RecentCalls.ABSENT || ageNanos >= RETRY_WINDOW_INTERVAL_NANOS) {
+      retryWindows.addClient(call, holder.epoch(), nowNanos);
+      return true;
+    }
+    return ageNanos < RETRY_WINDOW_NANOS;
   }
 
   /** Valid once {@link #admitCall} has returned true. */

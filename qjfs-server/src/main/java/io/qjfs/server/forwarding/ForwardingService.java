@@ -18,9 +18,9 @@ import org.jspecify.annotations.Nullable;
 /** Both ends of forwarding in one namespace server. It has no threads and performs no I/O. */
 public final class ForwardingService {
   /**
-   * Updates with one lease holder before a standby forwards to it. Meanwhile a failover completes,
-   * and a deposed active rejects the calls in its socket buffers. Unlike a duration, this count
-   * does not advance during a pause.
+   * Updates with one lease holder before a standby forwards more than retries to it. Meanwhile a
+   * failover completes, and a deposed active rejects the calls in its socket buffers. Unlike a
+   * duration, this count does not advance during a pause.
    */
   static final int STABLE_UPDATE_COUNT = 10;
 
@@ -29,7 +29,7 @@ public final class ForwardingService {
   private final String localId;
   private final ForwardingChannel.Connector connector;
   private final CallerAuthorizer authorizer;
-  private final ForwardingPolicy policy = new ForwardingPolicy();
+  private final ForwardingPolicy policy;
   private final RecentCalls directRetries = new RecentCalls();
   private final ForwardedAttempts attempts = new ForwardedAttempts();
   private final List<Loop> loops = new CopyOnWriteArrayList<>();
@@ -39,7 +39,11 @@ public final class ForwardingService {
   private long holderUpdateCount;
 
   public ForwardingService(
-      String localId, ForwardingChannel.Connector connector, CallerAuthorizer authorizer) {
+      String localId,
+      int serverCount,
+      ForwardingChannel.Connector connector,
+      CallerAuthorizer authorizer) {
+    policy = new ForwardingPolicy(serverCount);
     this.authorizer = authorizer;
     this.localId = localId;
     this.connector = connector;
@@ -95,19 +99,13 @@ public final class ForwardingService {
             || readiness instanceof Readiness.Diverged);
     ActiveServer newHolder = findUsableHolder(status);
     if (!Objects.equals(newHolder, holder)) {
-      if (holderUpdateCount >= STABLE_UPDATE_COUNT) {
-        submitHolder(null);
-      }
+      loops.forEach(loop -> loop.forwarder().submitHolder(newHolder));
       holder = newHolder;
       holderUpdateCount = 0;
     }
     if (newHolder != null && ++holderUpdateCount == STABLE_UPDATE_COUNT) {
-      submitHolder(newHolder);
+      loops.forEach(loop -> loop.forwarder().submitHolderStability());
     }
-  }
-
-  private void submitHolder(@Nullable ActiveServer newHolder) {
-    loops.forEach(loop -> loop.forwarder().submitHolder(newHolder));
   }
 
   private @Nullable ActiveServer findUsableHolder(JournalStatus status) {

@@ -27,7 +27,11 @@ final class LoopForwarder implements CallForwarder {
   private final RecentCalls directRetries;
   private final ForwardedAttempts attempts;
   private final ForwardingChannel.Connector connector;
+  private @Nullable ActiveServer latestHolder;
+
+  /** Null until {@link #latestHolder} is stable. */
   private @Nullable ActiveServer holder;
+
   private @Nullable CallSender sender;
   private long connectNanos;
   private OptionalLong handoverNanos = OptionalLong.empty();
@@ -49,9 +53,15 @@ final class LoopForwarder implements CallForwarder {
   void submitHolder(@Nullable ActiveServer newHolder) {
     eventLoop.execute(
         () -> {
-          holder = newHolder;
+          latestHolder = newHolder;
+          holder = null;
           releaseCalls();
         });
+  }
+
+  /** Callable from any thread. See {@link ForwardingService#STABLE_UPDATE_COUNT}. */
+  void submitHolderStability() {
+    eventLoop.execute(() -> holder = latestHolder);
   }
 
   @Override
@@ -65,9 +75,24 @@ final class LoopForwarder implements CallForwarder {
   }
 
   @Override
+  public boolean admitRetry(RpcCall call) {
+    return policy.admitRetry(call, latestHolder, eventLoop.getTimeNanos());
+  }
+
+  @Override
   public boolean tryForwardCall(RpcCall call, boolean isRead, Runnable localDispatch) {
+    return holder != null && trySendCall(call, isRead, true, localDispatch);
+  }
+
+  @Override
+  public boolean tryForwardRetry(RpcCall call, boolean isRead, Runnable localDispatch) {
+    return trySendCall(call, isRead, false, localDispatch);
+  }
+
+  private boolean trySendCall(
+      RpcCall call, boolean isRead, boolean isMetered, Runnable localDispatch) {
     long nowNanos = eventLoop.getTimeNanos();
-    if (holder == null
+    if (latestHolder == null
         || !call.getProtocol().equals(Protocols.CLIENT)
         || call.getRequest().length > ForwardingCodec.MAX_REQUEST_BYTES
         || !policy.isAuthenticationCurrent(call)) {
@@ -76,12 +101,12 @@ final class LoopForwarder implements CallForwarder {
     if (sender == null
         || (sender.isClosed() && nowNanos - connectNanos >= RECONNECT_INTERVAL_NANOS)) {
       connectNanos = nowNanos;
-      sender = new CallSender(eventLoop, policy, connector, holder.serverId());
+      sender = new CallSender(eventLoop, policy, connector, latestHolder.serverId());
     }
     if (sender.isClosed()) {
       return false;
     }
-    sender.addCall(call, isRead, localDispatch);
+    sender.addCall(call, isRead, isMetered, localDispatch);
     return true;
   }
 
@@ -95,7 +120,7 @@ final class LoopForwarder implements CallForwarder {
   @Override
   public void recordDirectRetry(RpcCall call) {
     directRetries.addCall(call, 0, 0);
-    directRetries.addClient(call, eventLoop.getTimeNanos());
+    directRetries.addClient(call, 0, eventLoop.getTimeNanos());
     attempts.cancelEarlierAttempt(call);
   }
 
@@ -114,6 +139,7 @@ final class LoopForwarder implements CallForwarder {
   public void handleRoleChange(ServerRole role) {
     if (role instanceof ServerRole.Active) {
       // This server may be deposed again before the next update of the holder.
+      latestHolder = null;
       holder = null;
     }
     releaseCalls();

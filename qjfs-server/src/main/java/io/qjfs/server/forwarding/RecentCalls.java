@@ -31,13 +31,13 @@ final class RecentCalls {
     addEntry(hashCall(call, call.getCallId(), scope), call.getRetryCount(), nowNanos);
   }
 
-  void addClient(RpcCall call, long nowNanos) {
-    addEntry(hashCall(call, ANY_CALL_ID, 0), 0, nowNanos);
+  void addClient(RpcCall call, long scope, long nowNanos) {
+    addEntry(hashCall(call, ANY_CALL_ID, scope), 0, nowNanos);
   }
 
   /** Returns the time since {@link #addClient} in nanoseconds, or {@link #ABSENT}. */
-  long getClientAge(RpcCall call, long nowNanos) {
-    return findAge(hashCall(call, ANY_CALL_ID, 0), nowNanos, false);
+  long getClientAge(RpcCall call, long scope, long nowNanos) {
+    return findAge(hashCall(call, ANY_CALL_ID, scope), nowNanos, false);
   }
 
   private void addEntry(long hash, int retryCount, long nowNanos) {

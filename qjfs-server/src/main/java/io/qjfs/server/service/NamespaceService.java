@@ -135,11 +135,7 @@ public final class NamespaceService implements ServiceCore.RoleListener, AutoClo
             new HandoverPolicy(
                 config.storage().heartbeatInterval(), context.takeovers()::logHandover),
             System::nanoTime);
-    forwarding =
-        new ForwardingService(
-            context.server().id(),
-            context.forwardingConnector(),
-            context::authorizeForwardedCaller);
+    forwarding = createForwardingService(context);
     core =
         new ServiceCore(
             state,
@@ -205,6 +201,14 @@ public final class NamespaceService implements ServiceCore.RoleListener, AutoClo
     // A DataNode that is refused for lack of an identity waits 5 s.
     journal.awaitStorageIdentity();
     context.transport().bindPort(storageServer, context.server().storagePort());
+  }
+
+  private static ForwardingService createForwardingService(ServerContext context) {
+    return new ForwardingService(
+        context.server().id(),
+        context.config().namespaceServers().size(),
+        context.forwardingConnector(),
+        context::authorizeForwardedCaller);
   }
 
   private void setStorageIdentity(StorageIdentity identity) {

@@ -62,12 +62,14 @@ class ForwardingTest {
 
   @AutoClose private final PipelineFixture active = new PipelineFixture();
   @AutoClose private final PipelineFixture standby = new PipelineFixture();
+  @AutoClose private final PipelineFixture standbyOfFive = new PipelineFixture(5);
   private boolean areChannelsWritable = true;
   private int lastCallId;
 
   @BeforeEach
   void startServers() {
     connectServers(standby, active);
+    connectServers(standbyOfFive, active);
     connectServers(active, standby);
     active.becomeActive(1);
     reportStableHolder(standby, 1);
@@ -495,6 +497,49 @@ class ForwardingTest {
     standby.runTasks();
     assertDisconnected(second);
     assertThat(active.observedCalls).containsExactly(direct);
+  }
+
+  @Test
+  void standbyOfFiveForwardsARetryFromTheStartOfAnEpoch() {
+    FakeCall retry = sendRetryToStandbyOfFive();
+    assertThat(retry.isAnswered()).as("without an active").isFalse();
+    reportHolder(standbyOfFive, "peer", 1, new Readiness.Ready());
+    advanceStandbyOfFive(20);
+    active.commitAppendedBatches();
+    standbyOfFive.runTasks();
+    assertThat(retry.reply).isNotNull();
+    assertRejected(standbyOfFive.sendCall(createChange(++lastCallId)));
+
+    reportHolder(standbyOfFive, null, 1, new Readiness.Ready());
+    FakeCall withoutActive = sendRetryToStandbyOfFive();
+    advanceStandbyOfFive(200);
+    assertRejected(withoutActive);
+  }
+
+  @Test
+  void standbyOfFiveForwardsAClientsRetriesForOneSecondInEachMinuteAndEpoch() {
+    reportStableHolder(standbyOfFive, 1);
+    for (int round = 1; round <= 3; round++) {
+      sendRetryToStandbyOfFive();
+      sendRetryToStandbyOfFive();
+      advanceStandbyOfFive(1000);
+      assertRejected(sendRetryToStandbyOfFive());
+      assertThat(active.forwarding.getReceivedCallCount()).isEqualTo(2L * round);
+      advanceStandbyOfFive(round == 1 ? 60_000 : 0);
+      reportStableHolder(standbyOfFive, round);
+    }
+  }
+
+  private FakeCall sendRetryToStandbyOfFive() {
+    FakeCall retry = standbyOfFive.sendCall(createChangeWithRetryCount(1));
+    advanceStandbyOfFive(50);
+    return retry;
+  }
+
+  private void advanceStandbyOfFive(long millis) {
+    standbyOfFive.timeNanos += MILLISECONDS.toNanos(millis);
+    standbyOfFive.runTimers();
+    active.runTasks();
   }
 
   private FakeCall createReadAttempt(int retryCount) {

@@ -88,16 +88,9 @@ public final class PipelineFixture implements TaskScheduler, RebuildListener, Au
           this);
   ForwardingChannel.Connector connector = ForwardingChannel.Connector.DISCONNECTED;
   CallerAuthorizer authorizer = CompletableFuture::completedFuture;
-  final ForwardingService forwarding =
-      new ForwardingService(
-          "local",
-          (serverId, listener) -> connector.openChannel(serverId, listener),
-          caller -> authorizer.authorizeCaller(caller));
+  final ForwardingService forwarding;
   public final List<RpcCall> observedCalls = new ArrayList<>();
-  public final RpcHandler handler =
-      forwarding.createHandler(
-          this,
-          forwarder -> pipeline.createHandler(this, new WorkerThread(), new Observer(), forwarder));
+  public final RpcHandler handler;
   public final List<EditBatch> appendedBatches = new ArrayList<>();
   public long lastSequence;
   long usedIncarnation;
@@ -122,6 +115,21 @@ public final class PipelineFixture implements TaskScheduler, RebuildListener, Au
   ServerRole role = new ServerRole.Standby();
 
   public PipelineFixture() {
+    this(2);
+  }
+
+  PipelineFixture(int serverCount) {
+    forwarding =
+        new ForwardingService(
+            "local",
+            serverCount,
+            (serverId, listener) -> connector.openChannel(serverId, listener),
+            caller -> authorizer.authorizeCaller(caller));
+    handler =
+        forwarding.createHandler(
+            this,
+            forwarder ->
+                pipeline.createHandler(this, new WorkerThread(), new Observer(), forwarder));
     Object journal =
         Proxy.newProxyInstance(
             getClass().getClassLoader(),

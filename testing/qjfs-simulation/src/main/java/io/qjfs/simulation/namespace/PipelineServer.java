@@ -161,6 +161,7 @@ final class PipelineServer implements RebuildListener {
     forwarding =
         new ForwardingService(
             node.getId(),
+            workload.cluster.getNamespaceNodes().size(),
             (serverId, listener) ->
                 SimulatedChannel.openChannel(workload, node, serverId, listener),
             CompletableFuture::completedFuture);
