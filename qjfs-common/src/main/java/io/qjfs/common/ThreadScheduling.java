@@ -40,10 +40,8 @@ public final class ThreadScheduling {
   private static final int BACKGROUND_NICE_INCREMENT =
       Runtime.getRuntime().availableProcessors() > 8 ? 10 : 5;
 
-  private static final long YIELD_INTERVAL_NANOS = 100_000;
-
-  /** The time of the last yield. Only background threads have one. */
-  private static final ThreadLocal<long[]> YIELD_NANOS = new ThreadLocal<>();
+  /** Only background threads have one. */
+  private static final ThreadLocal<YieldTimer> YIELD_TIMERS = new ThreadLocal<>();
 
   private static final MethodHandle SYSCALL =
       Libc.linkFunction(
@@ -76,8 +74,9 @@ public final class ThreadScheduling {
    * Lowers the priority of the current platform thread permanently. Threads and processes that it
    * starts inherit the priority. A lock that a request needs may be held only briefly.
    */
+  @SuppressWarnings("ThreadPriorityCheck") // Only latency depends on the yield.
   public static void setBackgroundPolicy() {
-    YIELD_NANOS.set(new long[] {System.nanoTime()});
+    YIELD_TIMERS.set(new YieldTimer(System::nanoTime, Thread::yield));
     try (Arena arena = Arena.ofConfined()) {
       MemorySegment attributes = arena.allocate(ATTRIBUTES_BYTES, Long.BYTES);
       if (readAttributes(ProcessHandle.current().pid(), attributes)) {
@@ -95,12 +94,10 @@ public final class ThreadScheduling {
    * it, they wait for the next timer tick. Call it every few microseconds, holding no lock that a
    * request needs. See journal/report-storm.md.
    */
-  @SuppressWarnings("ThreadPriorityCheck") // Only latency depends on the yield.
   public static void yieldPeriodically() {
-    long[] yieldNanos = YIELD_NANOS.get();
-    if (yieldNanos != null && System.nanoTime() - yieldNanos[0] > YIELD_INTERVAL_NANOS) {
-      Thread.yield();
-      yieldNanos[0] = System.nanoTime();
+    YieldTimer timer = YIELD_TIMERS.get();
+    if (timer != null) {
+      timer.yieldIfDue();
     }
   }
 
