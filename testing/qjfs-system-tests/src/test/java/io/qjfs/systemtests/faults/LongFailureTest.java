@@ -171,11 +171,14 @@ class LongFailureTest {
       workload.waitForChanges(100);
       assertThat(fileSystem.getContentSummary(new Path("/edits")).getDirectoryCount())
           .isEqualTo(1 + seconds * editsPerSecond);
-      Polling.waitForValue(
-          "4,000 full reports",
-          Duration.ofMinutes(2),
-          simulator::getStatistics,
-          statistics -> statistics.fullReportCount() >= reportCount + 4000);
+      // Each node's session with the killed server stays unreported.
+      Polling.waitForCount(
+          "a full report of every node",
+          Duration.ofMinutes(1),
+          () -> 8000L - simulator.getStatistics().unreportedSessionCount(),
+          4000);
+      // The storm's report, and at most one that the former standby requests from each node.
+      assertThat(simulator.getStatistics().fullReportCount() - reportCount).isBetween(4000L, 8000L);
       assertGeneratedLocations(site, fileSystem);
       Workloads.assertRecovery(cluster, workload);
     }
