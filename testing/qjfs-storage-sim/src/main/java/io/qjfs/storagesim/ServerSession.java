@@ -12,6 +12,7 @@ import io.qjfs.protocol.wire.ProtoReader;
 import io.qjfs.protocol.wire.Protocols;
 import io.qjfs.protocol.wire.RemoteError;
 import java.io.IOException;
+import java.net.ConnectException;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
@@ -74,6 +75,7 @@ final class ServerSession implements ReplyHandler {
   private final EventLoop eventLoop;
   private final ClientConnection connection;
   private final ReportBufferPool bufferPool;
+  private final ConnectionThrottle throttle;
   private final ClientId clientId;
   private final ReplicaList pendingChanges = new ReplicaList();
   private final Future<?> heartbeatTimer;
@@ -114,13 +116,14 @@ final class ServerSession implements ReplyHandler {
       SimulatedNode node,
       EventLoop eventLoop,
       ClientConnection connection,
-      ReportBufferPool bufferPool) {
+      int serverIndex) {
     this.context = context;
     this.node = node;
     clientId = node.getClientId();
     this.eventLoop = eventLoop;
     this.connection = connection;
-    this.bufferPool = bufferPool;
+    bufferPool = context.reportBufferPools.get(serverIndex);
+    throttle = context.connectionThrottles.get(serverIndex);
     heartbeatTimer =
         startTimer(context.options.heartbeatInterval().toNanos(), () -> heartbeatDue = true);
     fullReportTimer =
@@ -443,6 +446,7 @@ final class ServerSession implements ReplyHandler {
   public void handleReply(ProtoReader reply) {
     state = State.IDLE;
     lastCallFailed = false;
+    throttle.recordReply();
     coalescedChangeCount = 0;
     replyAction.accept(reply);
     sendNextCall();
@@ -450,6 +454,7 @@ final class ServerSession implements ReplyHandler {
 
   @Override
   public void handleError(RemoteError error) {
+    throttle.recordReply();
     if (!lastCallFailed) {
       LOG.warn(
           "Call failed: nodeIndex={}, server={}, error={}: {}",
@@ -471,6 +476,9 @@ final class ServerSession implements ReplyHandler {
   public void handleConnectionFailure(IOException failure) {
     if (state != State.CLOSED) {
       LOG.debug("Connection failed: nodeIndex={}, cause={}", node.getIndex(), failure.toString());
+      if (failure instanceof ConnectException) {
+        throttle.recordFailure(System.nanoTime());
+      }
       // A DataNode's RPC client tries to connect every second, not once per heartbeat interval.
       heartbeatDue = true;
       scheduleRetry();
@@ -480,22 +488,38 @@ final class ServerSession implements ReplyHandler {
   private void scheduleRetry() {
     state = State.RETRY_DELAY;
     lastCallFailed = true;
-    // A stock DataNode queues one change per block.
+    coalesceChanges();
+    releaseReportBuffer();
+    startRetryTimer();
+  }
+
+  private void startRetryTimer() {
+    eventLoop.schedule(
+        this::handleRetryTimer,
+        Math.min(RETRY_DELAY_MILLIS, context.options.heartbeatInterval().toMillis()),
+        TimeUnit.MILLISECONDS);
+  }
+
+  private void handleRetryTimer() {
+    if (state != State.RETRY_DELAY) {
+      return;
+    }
+    if (throttle.tryBeginRetry(System.nanoTime())) {
+      state = State.IDLE;
+      sendNextCall();
+    } else {
+      coalesceChanges();
+      startRetryTimer();
+    }
+  }
+
+  /** A stock DataNode queues one change per block. */
+  private void coalesceChanges() {
     if (pendingChanges.getSize() > coalescedChangeCount + coalescedChangeCount / 8) {
       pendingChanges.removeSupersededEntries();
       coalescedChangeCount = pendingChanges.getSize();
     }
     incrementalReportDue = pendingChanges.getSize() > 0;
-    releaseReportBuffer();
-    eventLoop.schedule(
-        () -> {
-          if (state == State.RETRY_DELAY) {
-            state = State.IDLE;
-            sendNextCall();
-          }
-        },
-        Math.min(RETRY_DELAY_MILLIS, context.options.heartbeatInterval().toMillis()),
-        TimeUnit.MILLISECONDS);
   }
 
   private static <T> T parseReply(Parser<T> parser, ProtoReader reply) {

@@ -155,8 +155,8 @@ final class SimulatedNode {
     RpcClient client = shard.getRpcClient();
     for (InetSocketAddress server : context.options.addresses().namespaceServers()) {
       ClientConnection connection = createConnection(client, server);
-      ReportBufferPool bufferPool = context.reportBufferPools.get(sessions.size());
-      sessions.add(new ServerSession(context, this, client.getEventLoop(), connection, bufferPool));
+      sessions.add(
+          new ServerSession(context, this, client.getEventLoop(), connection, sessions.size()));
     }
     updateRefusal();
     sendDueCalls();

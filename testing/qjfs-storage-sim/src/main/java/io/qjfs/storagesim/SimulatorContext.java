@@ -31,6 +31,9 @@ final class SimulatorContext implements AutoCloseable {
   /** One per namespace server, so that a frozen server does not delay reports to another. */
   final List<ReportBufferPool> reportBufferPools;
 
+  /** One per namespace server. */
+  final List<ConnectionThrottle> connectionThrottles;
+
   /** Encode and send full reports. The buffer pools bound their queues. */
   private final EventLoopGroup reportLoops;
 
@@ -63,6 +66,7 @@ final class SimulatorContext implements AutoCloseable {
     maximumPendingChangesPerSession = MAXIMUM_PENDING_CHANGES / options.nodes().hostedCount();
     reportBufferPools =
         options.addresses().namespaceServers().stream().map(_ -> new ReportBufferPool()).toList();
+    connectionThrottles = reportBufferPools.stream().map(_ -> new ConnectionThrottle()).toList();
     reportLoops = Transport.newEventLoopGroup("full-report", threadCount);
     for (int index = 0; index < threadCount; index++) {
       EventLoop eventLoop = reportLoops.next();
