@@ -79,6 +79,23 @@ interrupt_forwarding() {
   wait
 }
 
+fill_disks() {
+  run_on "$1" fill_disk
+  sleep "$fault_seconds"
+  run_on "$1" free_disk
+}
+
+# Every server and DataNode follows the schedule with the seed $1 for $2 slots.
+follow_schedule() {
+  local id files=()
+  run_on "$servers $data_nodes" run_schedule "$(($(date +%s) + 2))" "$1" "$2"
+  for id in $servers $data_nodes; do
+    run_on "$id" cat "$log_directory/$id.faults" >"$fault_log.$id"
+    files+=("$fault_log.$id")
+  done
+  "$bundle/schedule" merge "$(list_ids jn | wc -l)" "${files[@]}" >>"$fault_log"
+}
+
 throttle_cpu() {
   run_on "$1" throttle_service "$fault_seconds"
 }

@@ -23,6 +23,7 @@ start_cluster() {
   run_on "$servers $data_nodes" start_service
   wait_until_ready
   wait_for_report "^Live datanodes \($(wc -w <<<"$data_nodes")\)"
+  [[ -z ${EC_POLICY:-} ]] || run_on client1 enable_policy "$EC_POLICY"
   sleep "$settle_seconds"
 }
 
@@ -72,9 +73,10 @@ copy_files() {
 start_clients() {
   run_name=$1
   : >"$fault_log"
-  local options=(--call-delay-micros 10000 "${@:2}")
-  run_on client1 start_client "$1" client --groups 4 --writers 6 --manifest "$manifest" "${options[@]}"
-  run_on client2 start_client "$1" client --groups 1 "${options[@]}"
+  local options=(--call-delay-micros "${call_delay_micros:-10000}" "${@:2}") files=${client_files:-client}
+  [[ -z ${EC_POLICY:-} ]] || options+=(--snapshots --ec-policy "$EC_POLICY")
+  run_on client1 start_client "$1" "$files" --groups 4 --writers 6 --manifest "$manifest" "${options[@]}"
+  run_on client2 start_client "$1" "$files" --groups 1 "${options[@]}"
   sleep 20
   log_event "no fault"
   sleep "$settle_seconds"
@@ -104,6 +106,48 @@ check_cluster() {
   run_check check_epochs
   wait_for_report 'Under replicated blocks: 0$'
   run_check check_blocks
+  for _ in $(list_ids ns); do
+    find_roles
+    run_check check_locations
+    run_tool admin failover --to "$( (list_ids ns | sed "0,/$active/d" && echo ns1) | head -n 1)" >/dev/null
+    wait_until_ready
+  done
+}
+
+# Fails if the active keeps naming a DataNode whose disk lacks the replica.
+check_locations() {
+  local locations absent deadline=$((SECONDS + 30))
+  while true; do
+    locations=$({ run_tool fsck / -files -blocks -locations 2>/dev/null || true; } | "$bundle/list-locations" | sort)
+    absent=$(comm -23 <(echo "$locations") <(for id in $data_nodes; do run_on "$id" list_replicas; done | sort))
+    [[ -n $absent ]] && ((SECONDS < deadline)) || break
+  done
+  echo "Locations of $active: $(wc -l <<<"$locations"), without a replica: ${absent:-none}"
+  [[ -n $locations && -z $absent ]]
+}
+
+# Runs the command after $1, and fails unless a namespace server then has more log lines that match $1.
+expect_log_line() {
+  local previous_count
+  previous_count=$(sum_on_namespace_servers count_log_lines "$1")
+  "${@:2}"
+  wait_until_ready
+  run_check test "$(sum_on_namespace_servers count_log_lines "$1")" -gt "$previous_count"
+}
+
+sum_on_namespace_servers() {
+  run_on "$(list_ids ns)" "$@" | awk '{sum += $1} END {print sum}'
+}
+
+# Kills the active $1 seconds after the start of the qjfs command in the other arguments, and
+# repeats that command if it fails.
+interrupt_command() {
+  local pid
+  run_tool "${@:2}" &
+  pid=$!
+  sleep "$1"
+  fault_seconds=1 kill_jvm "$active"
+  wait "$pid" || run_tool "${@:2}"
 }
 
 check_blocks() {

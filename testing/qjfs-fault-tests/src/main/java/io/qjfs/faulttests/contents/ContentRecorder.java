@@ -2,6 +2,7 @@ package io.qjfs.faulttests.contents;
 
 import io.qjfs.faulttests.timeline.CallKind;
 import io.qjfs.faulttests.timeline.CallListener;
+import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
@@ -10,6 +11,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.Path;
+import org.apache.hadoop.util.StringUtils;
 import org.apache.hadoop.util.functional.CallableRaisingIOE;
 import org.apache.hadoop.util.functional.InvocationRaisingIOE;
 import org.slf4j.Logger;
@@ -20,14 +22,14 @@ final class ContentRecorder {
   private static final Logger LOG = LoggerFactory.getLogger(ContentRecorder.class);
   private static final int MAXIMUM_DESCRIBED_VIOLATIONS = 20;
 
-  private final CallListener observer;
+  private final CallListener listener;
   private final Map<String, Long> operationCounts = new TreeMap<>();
   private final List<String> violations = new ArrayList<>();
   private long failedCalls;
   private long violationCount;
 
-  ContentRecorder(CallListener observer) {
-    this.observer = observer;
+  ContentRecorder(CallListener listener) {
+    this.listener = listener;
   }
 
   /** Returns the result of {@code call}. An exception counts as a failed call. */
@@ -36,7 +38,7 @@ final class ContentRecorder {
     long startNanos = System.nanoTime();
     try {
       T result = call.apply();
-      observer.recordCall(kind, startNanos, false);
+      listener.recordCall(kind, startNanos, false);
       countOperation(name);
       return result;
     } catch (IOException e) {
@@ -59,18 +61,35 @@ final class ContentRecorder {
 
   /** Reads the whole file and checks the bytes against its history. */
   void verifyFile(CallKind kind, FileSystem fileSystem, ContentHistory file) {
+    readFile(kind, fileSystem, file, false);
+  }
+
+  /** Like {@link #verifyFile} after the last fault, when an unreadable file is a lost one. */
+  void verifyDurability(FileSystem fileSystem, ContentHistory file) {
+    readFile(CallKind.READ, fileSystem, file, true);
+  }
+
+  private void readFile(
+      CallKind kind, FileSystem fileSystem, ContentHistory file, boolean mustSucceed) {
     int startIndex = file.getVersionIndex();
     long startNanos = System.nanoTime();
     try (InputStream input = fileSystem.open(new Path(file.getPath()))) {
       byte[] bytes = input.readAllBytes();
       if (!file.overlapsRemoval(startIndex)) {
-        observer.recordCall(kind, startNanos, false);
+        listener.recordCall(kind, startNanos, false);
         countOperation(kind == CallKind.READ ? "read" : "standbyRead");
         file.checkRead(startIndex, bytes).ifPresent(text -> addViolation(kind + ": " + text));
       }
-    } catch (IOException e) {
-      if (!file.overlapsRemoval(startIndex)) {
-        recordFailure(kind, startNanos, file.describeVersions(startIndex), e);
+    } catch (IOException | RuntimeException e) {
+      if (file.overlapsRemoval(startIndex)) {
+        countOperation("readDuringRemoval:" + e.getClass().getSimpleName());
+        return;
+      }
+      recordFailure(kind, startNanos, file.describeVersions(startIndex), e);
+      if (mustSucceed || e instanceof FileNotFoundException || e instanceof RuntimeException) {
+        addViolation(
+            "A file is unreadable: %s\n%s"
+                .formatted(file.describeVersions(startIndex), StringUtils.stringifyException(e)));
       }
     }
   }
@@ -92,8 +111,8 @@ final class ContentRecorder {
   }
 
   private synchronized void recordFailure(
-      CallKind kind, long startNanos, String description, IOException cause) {
-    observer.recordCall(kind, startNanos, true);
+      CallKind kind, long startNanos, String description, Exception cause) {
+    listener.recordCall(kind, startNanos, true);
     failedCalls++;
     LOG.warn("Call failed: kind={}, cause={}, {}", kind, cause.toString(), description);
   }

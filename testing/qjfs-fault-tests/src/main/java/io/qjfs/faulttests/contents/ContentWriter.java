@@ -6,6 +6,7 @@ import io.qjfs.harness.Polling;
 import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -44,6 +45,10 @@ final class ContentWriter implements Closeable {
   private final DistributedFileSystem recoveryFileSystem;
 
   private final List<ContentHistory> files = new CopyOnWriteArrayList<>();
+
+  /** Files that are no longer changed after a failed call. Their acknowledged bytes must remain. */
+  private final List<ContentHistory> failedFiles = new ArrayList<>();
+
   private final ContentSnapshots snapshots;
   private long createdFileCount;
 
@@ -80,7 +85,8 @@ final class ContentWriter implements Closeable {
   }
 
   void verifyFiles() {
-    getReadableFiles().forEach(file -> recorder.verifyFile(CallKind.READ, fileSystem, file));
+    Stream.concat(getReadableFiles().stream(), failedFiles.stream())
+        .forEach(file -> recorder.verifyDurability(fileSystem, file));
   }
 
   /** Creates, changes or deletes one file, and leaves it closed. */
@@ -103,9 +109,10 @@ final class ContentWriter implements Closeable {
         snapshots.createSnapshot(files, random);
       }
     } catch (IOException _) {
-      // The recorder has counted the failure, which leaves the file's state unknown.
-      files.remove(file);
-      file.recordRemoval("failure");
+      // The recorder has counted the failure, which may have left the file open.
+      if (files.remove(file)) {
+        failedFiles.add(file);
+      }
     }
   }
 
