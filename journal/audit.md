@@ -97,3 +97,8 @@ status, since no check covers the journal's size.
   configuration, which waits 1.2 intervals.
 - At full scale, a server closed a few report connections as stalled. We suspected the new socket layer and found no
   defect in it. The tunneled network was dropping packets; that cause is likely but not proven.
+
+## The third audit
+
+**Questions for separate machines.** Do the promises hold on 0.4.0's new paths when each server has its own machine, disk and clock? Does any of 1,000 kills
+of a namespace server leave a wrong state? The shared machine manages one round of `restart-soak` in minutes, so the kills need many small clusters side by side.
