@@ -116,3 +116,22 @@ These come from reading release 0.2.0; none was reproduced then. [Replica exclus
   enables it on fewer than 16 cores.
 - After a restore, block IDs grow with the date. From January 2028 they exceed the fast path of `ReportDecoder`, which takes
   eight bytes, so full reports of new blocks decode more slowly.
+
+## Proposals of the review of 0.3.0
+
+| Proposal | Outcome |
+|---|---|
+| Enforce the package layers | `config/package-layers.txt` has the order that the code had; no class had to move. A test for cycles alone had allowed any order. |
+| Servers without the tools' jars | 45 jars instead of 148. `MonitoringTest` lists the permitted ones; its former list of forbidden ones missed three native libraries for macOS and Windows. |
+| One replica classification, one majority, a reader that applies pending changes | `ReplicaClass`, `Majority`, `CurrentIndex` |
+| Remove CPU placement, preconnecting, `TakeoverWarmup` and the code for programs before 0.3.0 | Done ([measurements](special-mechanisms.md)). Every reader of stored data remains. |
+| One sealed state for "locations are known" | Rejected. The flags of `LocationCoverage` are not exclusive: whether locations were copied, whether most are present and whether the initial reports have ended vary independently, and its predicates also depend on the time and the epoch. |
+| Each target's process ID in `BlockConstruction` | Not done. It changes a stored format, and the old records would still need their reader, so there would be three mechanisms instead of two. |
+| One heartbeat sequence number | Not done. Its three users decide on deletions and recoveries, and no defect was traced to the repetition. |
+| Bouncy Castle in `PemFiles` | Rejected. The parser is one regular expression; the JDK decodes the rest. Servers would load a signed jar at each start. |
+| A fork-join pool for `ParallelRanges` | Rejected. Each worker owns state, runs at a low priority, and must have stopped before native memory is freed, even after a failure. A failed fork-join task does not wait for its siblings. |
+| Rename `obstacle` and `mark` | Internal uses of `obstacle` are renamed. `claimObstacle`, `takeoverObstacle`, `obstacles`, `journal.mark-directory` and the `STARTED_*_MARK` events are read by operators and by 0.3.0 during an upgrade, so they stay. |
+| Unique class names | No two product classes share a name. Five names recur between test tools that never meet, and four between a test tool and the product, where the tool deliberately has its own model. |
+
+A search for runs of six equal lines found 50 pairs. Nearly all are parameter lists of an interface and its implementations, or test setup.
+One in `StatusMethods` was logic, and was merged. A search for unreferenced members found four methods.

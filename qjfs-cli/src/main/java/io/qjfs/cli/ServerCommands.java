@@ -2,6 +2,7 @@ package io.qjfs.cli;
 
 import io.qjfs.cli.admin.AdminCommand;
 import io.qjfs.cli.server.ServerCommand;
+import io.qjfs.cli.server.ServiceAddressCommand;
 import java.util.List;
 
 /** The entry point of servers and of {@code qjfs admin}. Their class path has no tool. */
@@ -11,6 +12,6 @@ public final class ServerCommands {
   public static void main(String[] arguments) {
     QjfsCommand.runCommand(
         arguments,
-        List.of(ServerCommand.Journal.class, ServerCommand.Namespace.class, AdminCommand.class));
+        List.of(ServerCommand.Journal.class, ServerCommand.Namespace.class, ServiceAddressCommand.class, AdminCommand.class));
   }
 }

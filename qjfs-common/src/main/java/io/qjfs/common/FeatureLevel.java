@@ -17,6 +17,7 @@ public enum FeatureLevel {
   /** The highest level that this release can read. */
   public static final FeatureLevel LATEST = LEVELS[LEVELS.length - 1];
 
+  /** The first release that can read this level. */
   private final String release;
 
   FeatureLevel(String release) {
@@ -33,11 +34,6 @@ public enum FeatureLevel {
 
   public int getNumber() {
     return ordinal();
-  }
-
-  /** Returns the first release that can read this level. */
-  public String getRelease() {
-    return release;
   }
 
   /** Returns whether a cluster at this level may write the formats of {@code other}. */

@@ -57,10 +57,6 @@ public final class PendingRows implements AutoCloseable {
     return unitCount;
   }
 
-  public int getPartsPerUnit() {
-    return wordsPerUnit * Long.SIZE;
-  }
-
   /** Precedes an access to one row. The caller holds no row lock, unless it is the adopter. */
   void adoptPart(long unit, int part) {
     if (unit < unitCount) {

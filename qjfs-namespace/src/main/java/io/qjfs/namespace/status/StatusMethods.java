@@ -102,19 +102,24 @@ public final class StatusMethods {
       lookup.checkTraversal();
     }
     if (inode != null) {
-      context.requestWork(estimateWork(inode, includesLocations));
-      replicaWaits.waitForLocations(
-          context,
-          statusWriter.writeStatus(
-              context,
-              caller,
-              reply,
-              STATUS_FIELD,
-              inode,
-              lookup.getInheritedPolicy(),
-              false,
-              includesLocations));
+      writeUnnamedStatus(context, caller, reply, lookup, inode, includesLocations);
     }
+  }
+
+  private void writeUnnamedStatus(
+      CallContext context,
+      Caller caller,
+      ByteBuf reply,
+      PathLookup lookup,
+      Inode inode,
+      boolean includesLocations)
+      throws RemoteError, NotReadyException {
+    context.requestWork(estimateWork(inode, includesLocations));
+    int policy = lookup.getInheritedPolicy();
+    boolean isReady =
+        statusWriter.writeStatus(
+            context, caller, reply, STATUS_FIELD, inode, policy, false, includesLocations);
+    replicaWaits.waitForLocations(context, isReady);
   }
 
   private void getBlockLocations(CallContext context, Caller caller, byte[] request, ByteBuf reply)
@@ -196,18 +201,7 @@ public final class StatusMethods {
       context.requestWork(page.work);
       replicaWaits.waitForLocations(context, page.isReady);
     } else {
-      context.requestWork(estimateWork(inode, includesLocations));
-      replicaWaits.waitForLocations(
-          context,
-          statusWriter.writeStatus(
-              context,
-              caller,
-              reply,
-              STATUS_FIELD,
-              inode,
-              lookup.getInheritedPolicy(),
-              false,
-              includesLocations));
+      writeUnnamedStatus(context, caller, reply, lookup, inode, includesLocations);
     }
     writeVarintField(reply, DirectoryListingProto.REMAININGENTRIES_FIELD_NUMBER, remainingCount);
     endMessage(reply, start);

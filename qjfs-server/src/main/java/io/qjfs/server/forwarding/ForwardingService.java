@@ -58,11 +58,6 @@ public final class ForwardingService {
     return handler;
   }
 
-  /** Returns a forwarder that never forwards, for an event loop that serves no clients. */
-  public CallForwarder createIdleForwarder(TaskScheduler eventLoop) {
-    return new LoopForwarder(eventLoop, policy, directRetries, attempts, connector);
-  }
-
   /** Serves a channel that another namespace server has opened. Callable from any thread. */
   public ForwardingChannel.Listener acceptChannel(ForwardingChannel channel) {
     Loop loop = loops.get(Math.floorMod(acceptedChannelCount.getAndIncrement(), loops.size()));

@@ -48,12 +48,6 @@ public final class FailureDomain extends ThreadGroup {
     }
   }
 
-  /** Returns whether the current thread works for an isolated task instead of the server. */
-  public static boolean isCurrentThreadIsolated() {
-    return Thread.currentThread().getThreadGroup() instanceof FailureDomain domain
-        && domain.state.get() != State.FINISHED;
-  }
-
   /** Returns whether the current thread is in a domain whose state may be inconsistent. */
   static boolean hasCurrentDomainFailed() {
     return Thread.currentThread().getThreadGroup() instanceof FailureDomain domain

@@ -40,6 +40,14 @@ import tools.jackson.databind.JsonNode;
 /** What an operator sees of a running cluster. */
 @Timeout(300)
 class MonitoringTest {
+  /** Hadoop's three jars hold the generated messages; none of their dependencies is needed. */
+  private static final String SERVER_JAR_PATTERN =
+      "(qjfs-(common|journal|checkpoint|store|rpc|blocks|namespace|server)"
+          + "|hadoop-(common|hdfs|hdfs-client|shaded-protobuf_\\w+)|netty-[a-z-]+"
+          + "|(jackson|jctools|logback|prometheus|slf4j|snakeyaml)-[\\w-]+|bc\\w+-jdk18on"
+          + "|agrona|HdrHistogram|jspecify|picocli|uplot)"
+          + "-[\\d.]+(Final)?(-linux-\\w+)?\\.jar";
+
   private static final Path RULE_DIRECTORY = Path.of("../../distribution/prometheus");
 
   @TempDir(cleanup = CleanupMode.ON_SUCCESS)
@@ -309,8 +317,7 @@ class MonitoringTest {
       assertThat(serverJar.getManifest().getMainAttributes().getValue("Class-Path").split(" "))
           .as("the class path of servers")
           .allMatch(name -> Files.exists(installation.resolve("lib", name)))
-          .noneMatch(
-              name -> name.matches("(zookeeper|jetty|parquet|qjfs-(bench|harness|storage-sim)).*"));
+          .allSatisfy(name -> assertThat(name).matches(SERVER_JAR_PATTERN));
     }
   }
 }
