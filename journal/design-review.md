@@ -131,7 +131,7 @@ These come from reading release 0.2.0; none was reproduced then. [Replica exclus
 | Bouncy Castle in `PemFiles` | Rejected. The parser is one regular expression; the JDK decodes the rest. Servers would load a signed jar at each start. |
 | A fork-join pool for `ParallelRanges` | Rejected. Each worker owns state, runs at a low priority, and must have stopped before native memory is freed, even after a failure. A failed fork-join task does not wait for its siblings. |
 | Rename `obstacle` and `mark` | Internal uses of `obstacle` are renamed. `claimObstacle`, `takeoverObstacle`, `obstacles`, `journal.mark-directory` and the `STARTED_*_MARK` events are read by operators and by 0.3.0 during an upgrade, so they stay. |
-| Unique class names | No two product classes share a name. Five names recur between test tools that never meet, and four between a test tool and the product, where the tool deliberately has its own model. |
+| Unique class names | No two product classes share a name. Seven names recur between test tools that never meet, and two between the storage simulator and the product, which deliberately share no model. |
 
 A search for runs of six equal lines found 50 pairs. Nearly all are parameter lists of an interface and its implementations, or test setup.
 One in `StatusMethods` was logic, and was merged. A search for unreferenced members found four methods.

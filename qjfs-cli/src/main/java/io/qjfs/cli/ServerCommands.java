@@ -12,6 +12,10 @@ public final class ServerCommands {
   public static void main(String[] arguments) {
     QjfsCommand.runCommand(
         arguments,
-        List.of(ServerCommand.Journal.class, ServerCommand.Namespace.class, ServiceAddressCommand.class, AdminCommand.class));
+        List.of(
+            ServerCommand.Journal.class,
+            ServerCommand.Namespace.class,
+            ServiceAddressCommand.class,
+            AdminCommand.class));
   }
 }
