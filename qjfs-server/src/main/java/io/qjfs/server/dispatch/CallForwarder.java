@@ -22,12 +22,9 @@ public interface CallForwarder {
   boolean tryForwardCall(RpcCall call, boolean isRead, Runnable localDispatch);
 
   /**
-   * Returns whether to forward a retried call although its client may be able to use the active. A
-   * rejection would send the client through its backoff to what may be another standby.
+   * Like {@link #tryForwardCall}, for a retried call whose client may be able to use the active.
+   * Returns false unless a rejection could send the client through its backoff to another standby.
    */
-  boolean admitRetry(RpcCall call);
-
-  /** Like {@link #tryForwardCall}, but from the start of an epoch. See {@link #admitRetry}. */
   boolean tryForwardRetry(RpcCall call, boolean isRead, Runnable localDispatch);
 
   /** Records that this standby has answered a client's call with StandbyException. */

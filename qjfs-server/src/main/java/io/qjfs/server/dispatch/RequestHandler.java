@@ -37,9 +37,6 @@ public final class RequestHandler implements RpcHandler, CallScheduler.Runner {
    */
   private static final long STANDBY_HOLD_NANOS = MILLISECONDS.toNanos(50);
 
-  /** Longest wait of a retried call for a channel. It is below every shipped client timeout. */
-  private static final long RETRY_HOLD_NANOS = MILLISECONDS.toNanos(250);
-
   /** Longest wait of a change for the audit log. It is below every shipped client timeout. */
   private static final long CONGESTION_HOLD_NANOS = MILLISECONDS.toNanos(250);
 
@@ -401,24 +398,19 @@ public final class RequestHandler implements RpcHandler, CallScheduler.Runner {
       }
     } else if (remainingNanos > 0) {
       delayedCalls.addCall(call, remainingNanos);
-    } else if (isForwardableRetry(call, nowNanos)) {
-      if (!forwarder.tryForwardRetry(
-          rpc, call.method() instanceof ReadMethod, () -> redispatchCalls(List.of(call)))) {
-        delayedCalls.addCall(call, FORWARDING_POLL_NANOS);
-      }
-    } else {
+    } else if (!tryForwardRetry(call)) {
       forwarder.recordRejection(rpc);
       rejectCall(rpc);
     }
   }
 
   /** A first attempt is rejected, which moves its client to the next server without a backoff. */
-  private boolean isForwardableRetry(ClientCall call, long nowNanos) {
+  private boolean tryForwardRetry(ClientCall call) {
     return role instanceof ServerRole.Standby
         && !call.rpc().isForwarded()
         && call.rpc().getRetryCount() > 0
-        && nowNanos - call.arrivalNanos() < RETRY_HOLD_NANOS
-        && forwarder.admitRetry(call.rpc());
+        && forwarder.tryForwardRetry(
+            call.rpc(), call.method() instanceof ReadMethod, () -> redispatchCalls(List.of(call)));
   }
 
   /** Makes the client try another server. The call must have had no effect. */

@@ -112,18 +112,15 @@ final class ForwardingPolicy {
     return true;
   }
 
-  /** Implements {@code CallForwarder.admitRetry}. Without a {@code holder}, the call waits. */
-  boolean admitRetry(RpcCall call, @Nullable ActiveServer holder, long nowNanos) {
+  /** Returns whether to forward a retried call that would otherwise be rejected. */
+  boolean admitRetry(RpcCall call, long epoch, long nowNanos) {
     // With two servers, a rejection sends the client to the active.
     if (serverCount <= 2 || isStale) {
       return false;
     }
-    if (holder == null) {
-      return true;
-    }
-    long ageNanos = retryWindows.getClientAge(call, holder.epoch(), nowNanos);
+    long ageNanos = retryWindows.getClientAge(call, epoch, nowNanos);
     if (ageNanos == RecentCalls.ABSENT || ageNanos >= RETRY_WINDOW_INTERVAL_NANOS) {
-      retryWindows.addClient(call, holder.epoch(), nowNanos);
+      retryWindows.addClient(call, epoch, nowNanos);
       return true;
     }
     return ageNanos < RETRY_WINDOW_NANOS;

@@ -24,6 +24,12 @@ public final class ForwardingService {
    */
   static final int STABLE_UPDATE_COUNT = 10;
 
+  /**
+   * The same for retries. By then a client with a short backoff has found the active, sooner than a
+   * channel would open, and one with Hadoop's backoff of at least 500 ms has not returned yet.
+   */
+  private static final int RETRY_UPDATE_COUNT = 6;
+
   private record Loop(TaskScheduler eventLoop, RpcHandler handler, LoopForwarder forwarder) {}
 
   private final String localId;
@@ -94,13 +100,22 @@ public final class ForwardingService {
             || readiness instanceof Readiness.Diverged);
     ActiveServer newHolder = findUsableHolder(status);
     if (!Objects.equals(newHolder, holder)) {
-      loops.forEach(loop -> loop.forwarder().submitHolder(newHolder));
+      if (holderUpdateCount >= RETRY_UPDATE_COUNT) {
+        submitHolder(null);
+      }
       holder = newHolder;
       holderUpdateCount = 0;
     }
-    if (newHolder != null && ++holderUpdateCount == STABLE_UPDATE_COUNT) {
-      loops.forEach(loop -> loop.forwarder().submitHolderStability());
+    if (newHolder != null && ++holderUpdateCount == RETRY_UPDATE_COUNT) {
+      submitHolder(newHolder);
     }
+    if (holderUpdateCount == STABLE_UPDATE_COUNT) {
+      loops.forEach(loop -> loop.forwarder().submitStableHolder(newHolder));
+    }
+  }
+
+  private void submitHolder(@Nullable ActiveServer newHolder) {
+    loops.forEach(loop -> loop.forwarder().submitHolder(newHolder));
   }
 
   private @Nullable ActiveServer findUsableHolder(JournalStatus status) {

@@ -60,8 +60,12 @@ final class LoopForwarder implements CallForwarder {
   }
 
   /** Callable from any thread. See {@link ForwardingService#STABLE_UPDATE_COUNT}. */
-  void submitHolderStability() {
-    eventLoop.execute(() -> holder = latestHolder);
+  void submitStableHolder(@Nullable ActiveServer stableHolder) {
+    eventLoop.execute(
+        () -> {
+          latestHolder = stableHolder;
+          holder = stableHolder;
+        });
   }
 
   @Override
@@ -75,18 +79,15 @@ final class LoopForwarder implements CallForwarder {
   }
 
   @Override
-  public boolean admitRetry(RpcCall call) {
-    return policy.admitRetry(call, latestHolder, eventLoop.getTimeNanos());
-  }
-
-  @Override
   public boolean tryForwardCall(RpcCall call, boolean isRead, Runnable localDispatch) {
     return holder != null && trySendCall(call, isRead, true, localDispatch);
   }
 
   @Override
   public boolean tryForwardRetry(RpcCall call, boolean isRead, Runnable localDispatch) {
-    return trySendCall(call, isRead, false, localDispatch);
+    return latestHolder != null
+        && policy.admitRetry(call, latestHolder.epoch(), eventLoop.getTimeNanos())
+        && trySendCall(call, isRead, false, localDispatch);
   }
 
   private boolean trySendCall(

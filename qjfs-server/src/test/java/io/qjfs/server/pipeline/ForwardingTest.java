@@ -500,20 +500,21 @@ class ForwardingTest {
   }
 
   @Test
-  void standbyOfFiveForwardsARetryFromTheStartOfAnEpoch() {
+  void standbyOfFiveForwardsARetryOnceClientsWithAShortBackoffHaveLeft() {
+    for (int update = 0; update < 6; update++) {
+      assertRejected(sendRetryToStandbyOfFive());
+      reportHolder(standbyOfFive, "peer", 1, new Readiness.Ready());
+    }
     FakeCall retry = sendRetryToStandbyOfFive();
-    assertThat(retry.isAnswered()).as("without an active").isFalse();
-    reportHolder(standbyOfFive, "peer", 1, new Readiness.Ready());
-    advanceStandbyOfFive(20);
+    standbyOfFive.runTasks();
+    active.runTasks();
     active.commitAppendedBatches();
     standbyOfFive.runTasks();
     assertThat(retry.reply).isNotNull();
     assertRejected(standbyOfFive.sendCall(createChange(++lastCallId)));
 
     reportHolder(standbyOfFive, null, 1, new Readiness.Ready());
-    FakeCall withoutActive = sendRetryToStandbyOfFive();
-    advanceStandbyOfFive(200);
-    assertRejected(withoutActive);
+    assertRejected(sendRetryToStandbyOfFive());
   }
 
   @Test
