@@ -6,6 +6,7 @@ import io.qjfs.blocks.format.Row;
 import io.qjfs.blocks.format.RowFormat;
 import io.qjfs.blocks.health.FailedAppends;
 import io.qjfs.blocks.health.FailedAppends.OpenReplica;
+import io.qjfs.blocks.health.OmittedNodes;
 import io.qjfs.blocks.node.NodeLocation;
 import io.qjfs.blocks.node.NodeRegistry;
 import io.qjfs.blocks.node.NodeUsage;
@@ -20,11 +21,13 @@ import java.io.DataOutputStream;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.apache.hadoop.hdfs.protocol.proto.DatanodeProtocolProtos.HeartbeatRequestProto;
 import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.DatanodeIDProto;
 
@@ -41,7 +44,10 @@ final class CopiedNodes {
   private final Map<StorageNode, ReportedProcess> processes = new HashMap<>();
   private final boolean[] isCurrentByIndex = new boolean[StorageNode.MAX_INDEX + 1];
 
-  CopiedNodes(List<StorageNode> nodes, long timeMillis) {
+  /** The nodes that are not current, but whose reports the receiver must expect. */
+  private final BitSet omittedIndexes = new BitSet();
+
+  CopiedNodes(List<StorageNode> nodes, OmittedNodes omittedNodes, long timeMillis) {
     this.nodes = List.copyOf(nodes);
     // First, so that the receiver finds a disk that fails later missing from the next heartbeat.
     usages = this.nodes.stream().map(StorageNode::getUsage).toList();
@@ -55,6 +61,8 @@ final class CopiedNodes {
           && node.hasSingleParity()) {
         isCurrentByIndex[node.getIndex()] = true;
         processes.put(node, process);
+      } else if (node.isResponsive() || omittedNodes.containsNode(node)) {
+        omittedIndexes.set(node.getIndex());
       }
     }
   }
@@ -161,6 +169,8 @@ final class CopiedNodes {
         writeBytes(output, location.info().getId().toByteArray());
         writeBytes(output, usages.get(node.getIndex() - 1).encodedStorages().toByteArray());
         Objects.requireNonNull(processes.get(node)).writeTo(output);
+      } else {
+        output.writeBoolean(omittedIndexes.get(node.getIndex()));
       }
     }
   }
@@ -199,7 +209,8 @@ final class CopiedNodes {
       ReportedProcess process) {}
 
   /** Adds the nodes to an empty registry, unregistered and with the indexes of the source. */
-  static List<Registration> readFrom(DataInputStream input, NodeRegistry registry)
+  static List<Registration> readFrom(
+      DataInputStream input, NodeRegistry registry, Consumer<StorageNode> omissionListener)
       throws IOException, RemoteError {
     List<Registration> registrations = new ArrayList<>();
     for (int nodeIndex = 1, nodeCount = input.readInt(); nodeIndex <= nodeCount; nodeIndex++) {
@@ -220,6 +231,8 @@ final class CopiedNodes {
                 NodeUsage.fromHeartbeat(
                     HeartbeatRequestProto.parser().parsePartialFrom(readBytes(input)), nodeCount),
                 ReportedProcess.readFrom(input)));
+      } else if (input.readBoolean()) {
+        omissionListener.accept(node);
       }
     }
     return registrations;

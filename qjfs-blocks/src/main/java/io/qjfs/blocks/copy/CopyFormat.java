@@ -29,7 +29,7 @@ final class CopyFormat {
    * Must change with this format, {@link RowFormat}, {@link RecordFormat}, {@code NodeEventLog} and
    * the layout of each region in {@code BlockIndex}, which a restarted server takes over.
    */
-  static final int VERSION = 1;
+  static final int VERSION = 2;
 
   static final int PAGE_CHUNK = 200;
   static final int SPARSE_CHUNK = 201;

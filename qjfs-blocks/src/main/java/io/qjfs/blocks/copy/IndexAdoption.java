@@ -15,7 +15,6 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.BitSet;
-import java.util.List;
 import org.agrona.collections.Int2ObjectHashMap;
 
 /**
@@ -80,10 +79,9 @@ public final class IndexAdoption implements AutoCloseable {
             invalidatedIndexes.set(nodeIndex);
           }
         });
-    List<CopiedNodes.Registration> registrations = indexImport.getRegistrations();
-    int nodeCount = registrations.size() + omittedNodeCount;
-    registrations.removeIf(registration -> invalidatedIndexes.get(registration.node().getIndex()));
-    int removedCount = nodeCount - registrations.size();
+    int nodeCount = indexImport.getRegistrations().size() + omittedNodeCount;
+    indexImport.omitNodes(invalidatedIndexes);
+    int removedCount = nodeCount - indexImport.getRegistrations().size();
     boolean hadMostLocations = indexImport.hasMostLocations();
     if (isLargeShare(removedCount, nodeCount)) {
       indexImport.expectReports();

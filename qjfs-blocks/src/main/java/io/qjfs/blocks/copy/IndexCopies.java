@@ -43,6 +43,11 @@ public record IndexCopies(
     return indexImport;
   }
 
+  /** Returns how many nodes have yet to report locations that a copy or a restart has dropped. */
+  public int getOmittedNodeCount() {
+    return source.coverage().getOmittedNodes().getNodeCount();
+  }
+
   public ReplicaMoves newReplicaMoves() {
     return new ReplicaMoves(source);
   }

@@ -8,6 +8,7 @@ import io.qjfs.blocks.health.FailedAppends;
 import io.qjfs.blocks.health.LocationCoverage;
 import io.qjfs.blocks.index.BlockIndex;
 import io.qjfs.blocks.node.NodeRegistry;
+import io.qjfs.blocks.node.StorageNode;
 import io.qjfs.blocks.table.BlockTable;
 import io.qjfs.common.ChunkSink;
 import io.qjfs.protocol.wire.RemoteError;
@@ -17,6 +18,8 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
@@ -43,6 +46,7 @@ public final class IndexImport implements ChunkSink, AutoCloseable {
   private boolean hasMostLocations;
   private final int[] wrapValues;
   private final List<CopiedNodes.Registration> registrations;
+  private final List<StorageNode> omittedNodes = new ArrayList<>();
   private final BlockUndoLog undoLog;
   private final Queue<RowImporter> idleImporters = new ConcurrentLinkedQueue<>();
 
@@ -86,7 +90,7 @@ public final class IndexImport implements ChunkSink, AutoCloseable {
       table.getHighWrapCounts().addValue(wrapValues[i]);
     }
     try {
-      registrations = CopiedNodes.readFrom(input, registry);
+      registrations = CopiedNodes.readFrom(input, registry, omittedNodes::add);
     } catch (RemoteError e) {
       throw new IOException("Invalid copied storage node: " + e.getMessage(), e);
     }
@@ -165,6 +169,7 @@ public final class IndexImport implements ChunkSink, AutoCloseable {
       return;
     }
     registrations.forEach(this::adoptRegistration);
+    omittedNodes.forEach(coverage.getOmittedNodes()::addNode);
     if (hasMostLocations) {
       coverage.assumeMostLocations();
     }
@@ -178,7 +183,13 @@ public final class IndexImport implements ChunkSink, AutoCloseable {
     return undoLog;
   }
 
-  /** Returns the mutable list of the nodes that keep their registration and their locations. */
+  /** Drops the registrations and the locations of the nodes with these indexes. */
+  void omitNodes(BitSet nodeIndexes) {
+    registrations.removeIf(registration -> nodeIndexes.get(registration.node().getIndex()));
+    nodeIndexes.stream().mapToObj(registry::getNode).forEach(omittedNodes::add);
+  }
+
+  /** Returns the nodes that keep their registration and their locations. */
   List<CopiedNodes.Registration> getRegistrations() {
     return registrations;
   }

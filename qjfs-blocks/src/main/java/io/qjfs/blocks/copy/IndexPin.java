@@ -49,7 +49,7 @@ public final class IndexPin implements IndexUpdateQueue.BlockPreserver, AutoClos
   private final Source source;
   private final UndoSink undoLog;
   private volatile IndexUpdateQueue.@Nullable Pin pin;
-  private CopiedNodes nodes = new CopiedNodes(List.of(), 0);
+  private CopiedNodes nodes = new CopiedNodes(List.of(), List.of());
 
   // Set by encodeHeader.
   private long pageCount;
@@ -62,7 +62,11 @@ public final class IndexPin implements IndexUpdateQueue.BlockPreserver, AutoClos
 
   /** Saves {@link #pinVersion} this work, if later changes of the nodes are logged. */
   void listNodes() {
-    nodes = new CopiedNodes(source.registry().getNodes(), source.clock().getTimeMillis());
+    nodes =
+        new CopiedNodes(
+            source.registry().getNodes(),
+            source.coverage().getOmittedNodes(),
+            source.clock().getTimeMillis());
   }
 
   /** Selects the changes that the listener has received. Call it on the listener's thread. */

@@ -31,6 +31,7 @@ public final class LocationCoverage {
   private final LongSupplier requiredReplicaCount;
   private final LongSupplier activeEpoch;
   private final ReportProgress reportProgress = new ReportProgress();
+  private final OmittedNodes omittedNodes = new OmittedNodes();
   private final AtomicLong fullReportCount = new AtomicLong();
   private boolean hasFinishedStart;
   private volatile long loadEndMillis;
@@ -39,6 +40,7 @@ public final class LocationCoverage {
   private volatile boolean hasStoredLocations;
   private volatile boolean hasInitialReports;
   private volatile StorageCoverage storageCoverage = new StorageCoverage(0, 0, 0, 0);
+  private volatile boolean hasUnverifiedRows;
   private volatile long confirmedResumeMillis;
 
   /** The last epoch of this server in which the nodes have had time to send delayed reports. */
@@ -69,11 +71,16 @@ public final class LocationCoverage {
 
   /**
    * Like {@link #hasInitialReports}, but false if a replay has added many blocks since that was
-   * computed.
+   * computed, or while there are {@link OmittedNodes}.
    */
   public boolean hasReportsForCurrentBlocks() {
     return evaluatedReplicaCount >= MIN_REPLICA_FRACTION * requiredReplicaCount.getAsLong()
-        && hasInitialReports;
+        && hasInitialReports
+        && omittedNodes.getNodeCount() == 0;
+  }
+
+  public OmittedNodes getOmittedNodes() {
+    return omittedNodes;
   }
 
   /** Returns whether a node that has not registered would not yet count as stale. */
@@ -88,6 +95,7 @@ public final class LocationCoverage {
     return !hasReportsForCurrentBlocks()
         || (epoch != StorageNode.NO_EPOCH && epoch != caughtUpEpoch)
         || isAwaitingRegistrations()
+        || hasUnverifiedRows
         || (!hasMostLocations && getMillisSinceLoad() <= options.deadTimeoutMillis());
   }
 
@@ -163,6 +171,12 @@ public final class LocationCoverage {
     storageCoverage =
         StorageCoverage.measure(registry.getNodes(), requiredCount, clock.getTimeMillis());
     confirmResume();
+    omittedNodes.updateState(
+        clock.getTimeMillis(),
+        storageCoverage.reachableNodeCount() == 0 && isAwaitingRegistrations(),
+        this::isReportTimeoutExpired);
+    // A damaged row of a retained index may hide its block, which only the recount detects.
+    hasUnverifiedRows = registry.getNodes().stream().anyMatch(StorageNode::isCountEstimated);
     long replicaCount = 0;
     boolean hasUnreportedNode = false;
     for (StorageNode node : registry.getNodes()) {

@@ -187,6 +187,34 @@ class IndexCopyModelTest {
         .containsExactly(doubtfulKey);
   }
 
+  /** The other nodes are so many that the server keeps its initial reports. */
+  @Test
+  void readWaitsForAHolderThatHasReportedSinceThePoint() throws IOException {
+    List<TestNode> otherNodes = TestNode.createNodes(40, 2).subList(nodes.size(), 40);
+    source.joinNodes(otherNodes);
+    prepareRestarts();
+    for (int i = 0; i < 300; i++) {
+      long otherId = allocateBlockId();
+      source.addCompleteBlock(otherId, otherNodes.size());
+      otherNodes.forEach(node -> source.sendIncrementalReport(node, node.storeReplica(otherId)));
+    }
+    long blockId = allocateBlockId();
+    source.addCompleteBlock(blockId, nodes.size());
+    nodes.forEach(node -> source.sendIncrementalReport(node, node.storeReplica(blockId)));
+
+    Restart restart = restartAtPoint(0, true);
+    source.advanceSeconds(1);
+
+    assertThat(source.manager.hasInitialReports()).isTrue();
+    assertThat(source.getLocations(blockId)).hasSize(nodes.size() - 1);
+    assertThat(source.isReadyToLocate(blockId)).isFalse();
+    restart.reportingNode().storeReplica(blockId);
+    source.joinNodes(List.of(restart.reportingNode()));
+    source.advanceSeconds(1);
+    assertThat(source.isReadyToLocate(blockId)).isTrue();
+    assertThat(source.getLocations(blockId)).hasSize(nodes.size());
+  }
+
   private void prepareRestarts() {
     source.joinNodes(nodes);
     for (long importedId = 1; importedId <= 300; importedId++) {

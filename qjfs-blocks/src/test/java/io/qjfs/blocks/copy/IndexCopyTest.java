@@ -270,6 +270,63 @@ class IndexCopyTest {
     assertReportRequested(secondNode);
   }
 
+  /** Omits the second node, which has registered again for a requested report. */
+  private void copyWithoutSecondNode() throws IOException {
+    // The other nodes have most replicas, so the receiver does not wait for all reports.
+    List<TestNode> holders = nodes.subList(2, nodes.size());
+    source.addCompleteBlock(BLOCK + 1, holders.size());
+    holders.forEach(node -> source.sendIncrementalReport(node, node.storeReplica(BLOCK + 1)));
+    source.registerNode(secondNode);
+    copyIndex(2);
+    receiver.becomeActive(1);
+    collectCommands(firstNode);
+    receiver.advanceSeconds(1);
+    assertThat(receiver.manager.hasInitialReports()).isTrue();
+    assertThat(receiver.manager.getCopies().getOmittedNodeCount()).isOne();
+    assertThat(receiver.isReadyToLocate(BLOCK)).isFalse();
+    assertThat(receiver.isReadyToLocate(BLOCK + 1)).isTrue();
+  }
+
+  @Test
+  void readWaitsForTheReportOfAnOmittedHolder() throws IOException {
+    copyWithoutSecondNode();
+    receiver.registerNode(secondNode);
+    receiver.advanceSeconds(15);
+    assertThat(receiver.isReadyToLocate(BLOCK)).isFalse();
+
+    receiver.sendFullReport(secondNode);
+    receiver.advanceSeconds(1);
+
+    assertThat(receiver.manager.getCopies().getOmittedNodeCount()).isZero();
+    assertThat(receiver.isReadyToLocate(BLOCK)).isTrue();
+    assertThat(receiver.getLocations(BLOCK)).containsExactlyInAnyOrder("node-0", "node-1");
+  }
+
+  @Test
+  void readDoesNotWaitLongForAnOmittedHolderThatIsDown() throws IOException {
+    copyWithoutSecondNode();
+
+    receiver.advanceSeconds(10);
+
+    assertThat(receiver.isReadyToLocate(BLOCK)).isTrue();
+    assertThat(receiver.getLocations(BLOCK)).containsExactly("node-0");
+  }
+
+  @Test
+  void copyOfACopyAlsoWaitsForAnOmittedHolder() throws IOException {
+    copyWithoutSecondNode();
+    nodes.stream().filter(node -> !node.equals(secondNode)).forEach(this::collectCommands);
+
+    try (var third = new TestServer();
+        var copy = new TestCopy(receiver.manager.getCopies().newExport())) {
+      copy.writeChunks().importInto(third, 2, BLOCK + 1);
+      third.advanceSeconds(1);
+
+      assertThat(third.manager.getCopies().getOmittedNodeCount()).isOne();
+      assertThat(third.isReadyToLocate(BLOCK)).isFalse();
+    }
+  }
+
   @Test
   void findsDiskThatFailsDuringTheCopy() throws IOException {
     try (var copy = new TestCopy(source.manager.getCopies().newExport())) {

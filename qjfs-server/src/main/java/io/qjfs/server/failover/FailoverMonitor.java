@@ -123,6 +123,7 @@ public final class FailoverMonitor {
     boolean canServe =
         readiness instanceof Readiness.Ready
             || readiness instanceof Readiness.WarmingUp
+            || readiness instanceof Readiness.AwaitingOmittedNodes
             || readiness instanceof Readiness.SlowNetwork;
     boolean isPreferred = canServe && !isActive;
     if (isPreferred != wasPreferred || nowNanos - reportNanos >= REPORT_INTERVAL_NANOS) {
@@ -183,8 +184,13 @@ public final class FailoverMonitor {
       return new Readiness.AwaitingReports(
           "%,d replicas are missing".formatted(coverage.missingReplicaCount()));
     }
-    return needsWarmUp.test(getActiveCallRate(status, peers))
-        ? new Readiness.WarmingUp()
+    if (needsWarmUp.test(getActiveCallRate(status, peers))) {
+      return new Readiness.WarmingUp();
+    }
+    // The tolerance is for nodes that this server cannot reach, and not for reports that are due.
+    int omittedNodeCount = blocks.getCopies().getOmittedNodeCount();
+    return omittedNodeCount > 0 && status.role() != JournalStatus.Role.ACTIVE
+        ? new Readiness.AwaitingOmittedNodes(omittedNodeCount)
         : new Readiness.Ready();
   }
 

@@ -16,6 +16,9 @@ public sealed interface Readiness {
   /** The server lacks replica locations. */
   record AwaitingReports(String progress) implements Readiness {}
 
+  /** The server lacks the locations of a few nodes, for which only some reads would wait. */
+  record AwaitingOmittedNodes(int nodeCount) implements Readiness {}
+
   /** The server has full reports and current heartbeats from fewer nodes than the active. */
   record MissingNodes(long nodeCount, long expectedNodeCount) implements Readiness {}
 
@@ -33,7 +36,10 @@ public sealed interface Readiness {
 
   /** Whether the journal servers suffice for a read is decided by its own round. */
   default boolean permitsReads() {
-    return this instanceof Ready || this instanceof WarmingUp || this instanceof NoClaimQuorum;
+    return this instanceof Ready
+        || this instanceof WarmingUp
+        || this instanceof AwaitingOmittedNodes
+        || this instanceof NoClaimQuorum;
   }
 
   default @Nullable String getNotReadyReason() {
@@ -44,6 +50,8 @@ public sealed interface Readiness {
           "its round trip to the journal servers takes %,d ms, but the active's %,d ms"
               .formatted(roundTripMillis, activeRoundTripMillis);
       case AwaitingReports(String progress) -> "it is waiting for block reports (" + progress + ")";
+      case AwaitingOmittedNodes(int nodeCount) ->
+          "it is waiting for the reports of %,d storage nodes".formatted(nodeCount);
       case MissingNodes(long nodeCount, long expectedNodeCount) ->
           "%,d storage nodes report to it, but %,d to the active"
               .formatted(nodeCount, expectedNodeCount);

@@ -19,6 +19,7 @@ import io.qjfs.simulation.invariant.Invariants;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.GetFileInfoRequestProto;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -83,6 +84,31 @@ class ReadinessScenarioTest {
       }
     }
     assertThat(samples).isNotEmpty().allMatch(Readiness.MissingNodes.class::isInstance);
+    runUntil(() -> isReady(standby));
+  }
+
+  /** No server counts the node, so only the copy shows that its locations are missing. */
+  @Test
+  void copiedStandbyWaitsForALateNodeUntilItsTimeout() {
+    workload.stopStorageFaults();
+    environment.runFor(10 * SECOND);
+    runUntil(() -> isReady(standby) && isReady(lastStandby));
+    standby.kill();
+    List.of(active, standby, lastStandby)
+        .forEach(server -> disconnect(server, STORAGE_HOSTS.subList(0, 1), 60 * SECOND));
+    runUntil(
+        () ->
+            Stream.of(active, lastStandby)
+                .map(server -> workload.findServer(server).getBlocks().getStorageCoverage())
+                .allMatch(reach -> reach.reachableNodeCount() < STORAGE_HOSTS.size()));
+    workload.copyProbability = 1;
+
+    standby.start();
+
+    runUntil(() -> workload.findServer(standby) != null);
+    runUntil(
+        () -> isReady(standby) || getReadiness(standby) instanceof Readiness.AwaitingOmittedNodes);
+    assertThat(getReadiness(standby)).isEqualTo(new Readiness.AwaitingOmittedNodes(1));
     runUntil(() -> isReady(standby));
   }
 
