@@ -10,6 +10,7 @@ import io.qjfs.common.memory.RegionSource;
 import io.qjfs.common.memory.RetainedMemory;
 import io.qjfs.common.memory.TestProcess;
 import io.qjfs.store.StoreFixtures.Chunk;
+import io.qjfs.store.heap.NodeHeader;
 import io.qjfs.store.heap.NodeHeap;
 import io.qjfs.store.heap.NodeReferences;
 import io.qjfs.store.inode.BlockListener;
@@ -17,6 +18,7 @@ import io.qjfs.store.inode.NamespaceView;
 import io.qjfs.store.snapshot.NamespaceSnapshot;
 import io.qjfs.store.snapshot.StoreRestartPoint;
 import io.qjfs.store.table.DirectoryRow;
+import io.qjfs.store.table.DirectoryTable;
 import io.qjfs.store.table.Tables;
 import io.qjfs.store.version.LatestVersion;
 import java.io.IOException;
@@ -188,6 +190,60 @@ class RestartPointModelTest {
           }
         };
     assertThatThrownBy(() -> restartAt(createPoint(), damage)).hasMessageContaining("Invalid tree");
+  }
+
+  /** Covers what no digest does too: summaries, separators and entry counts. */
+  @ParameterizedTest(name = "seed={0}")
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
+  void changedBitOfANodeFailsTheLoad(long seed) throws IOException {
+    var random = new Random(seed);
+    int directory = fillStore(random);
+    NodeHeap heap = getHeap();
+    long address = heap.getAddress(getDirectories().getRoot(directory));
+    long offset = address - heap.getAddress(0) + random.nextInt(NodeHeader.getSizeBytes(address));
+
+    assertLoadFailsAfterBitFlip("nodes", offset, random.nextInt(Byte.SIZE));
+  }
+
+  @ParameterizedTest(name = "field={0}")
+  @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6, 7})
+  void changedBitOfARowFailsTheLoad(int field) throws IOException {
+    int directory = fillStore(new Random(field));
+
+    assertLoadFailsAfterBitFlip(
+        "directories", (long) directory * DirectoryRow.SIZE_BYTES + field * Long.BYTES + 7, 0);
+  }
+
+  /** Returns the last directory that has entries. */
+  private int fillStore(Random random) {
+    var generator = new RandomEditGenerator(random);
+    for (int i = 0; i < 10; i++) {
+      runChanges(random, generator);
+    }
+    StoreFixtures.commitVersion(store);
+    int directory = ((LatestVersion) store.getLatestView()).directoryNumbers.getDirectoryLimit();
+    do {
+      directory--;
+    } while (getDirectories().getRoot(directory) == NodeHeap.NULL);
+    return directory;
+  }
+
+  private DirectoryTable getDirectories() {
+    return ((LatestVersion) store.getLatestView()).tables.directories;
+  }
+
+  private void assertLoadFailsAfterBitFlip(String regionName, long offset, int bitIndex) {
+    Runnable damage =
+        () -> {
+          try (NativeRegion region =
+              process.getMemory().openGroup(groupId).openRegion(regionName, 1 << 30)) {
+            long address = region.getAddress() + offset;
+            NativeMemory.putByte(address, NativeMemory.getUnsignedByte(address) ^ (1 << bitIndex));
+          }
+        };
+    assertThatThrownBy(() -> restartWithoutFreeLists(createPoint(), damage))
+        .isInstanceOf(IOException.class)
+        .hasMessageMatching(".*(are damaged|Invalid (tree|node size|undo position|parent)).*");
   }
 
   private void runChanges(Random random, RandomEditGenerator generator) {

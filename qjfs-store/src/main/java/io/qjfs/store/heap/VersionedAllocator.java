@@ -1,6 +1,7 @@
 package io.qjfs.store.heap;
 
 import io.qjfs.store.encoding.LongQueue;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.function.IntConsumer;
@@ -17,10 +18,16 @@ public final class VersionedAllocator implements TreeAllocator {
   private final LongQueue allocationLog = new LongQueue();
 
   private final LongQueue retiredNodes = new LongQueue();
+  private final NodeHasher hasher;
   private long latestVersion;
+
+  // Where the latest version begins in both queues.
+  private long firstAllocationPosition;
+  private long firstRetirementPosition;
 
   public VersionedAllocator(NodeHeap heap) {
     this.heap = heap;
+    hasher = new NodeHasher(heap);
   }
 
   public void beginVersion(long version) {
@@ -28,6 +35,27 @@ public final class VersionedAllocator implements TreeAllocator {
       throw new IllegalStateException("Version overflows the node header: version=" + version);
     }
     latestVersion = version;
+    firstAllocationPosition = allocationLog.getTailPosition();
+    firstRetirementPosition = retiredNodes.getTailPosition();
+  }
+
+  /** Returns the hashes of the latest version's new nodes, minus those of the nodes it retired. */
+  public long hashLatestChanges() {
+    int[] nodes = new int[Math.toIntExact(getAllocationPosition() - firstAllocationPosition)];
+    for (int i = 0; i < nodes.length; i++) {
+      nodes[i] = (int) allocationLog.getElement(firstAllocationPosition + i);
+    }
+    Arrays.sort(nodes);
+    long sum = 0;
+    for (int i = 0; i < nodes.length; ) {
+      boolean isFreed = i + 1 < nodes.length && nodes[i + 1] == nodes[i];
+      sum += isFreed ? 0 : hasher.hashNode(nodes[i]);
+      i += isFreed ? 2 : 1;
+    }
+    for (long position = firstRetirementPosition; position < getRetirementPosition(); position++) {
+      sum -= hasher.hashNode((int) retiredNodes.getElement(position));
+    }
+    return sum;
   }
 
   @Override

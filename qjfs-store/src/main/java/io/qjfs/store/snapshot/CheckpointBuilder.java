@@ -108,7 +108,8 @@ public final class CheckpointBuilder implements VersionBuilder {
     counters.detachedDirectoryCount = numbers.getDetachedCount();
     addOpenFiles(results, counters.openFileCount);
     tables.admissionFilter.setEnabled(true);
-    return new LatestVersion(tables, counters, accounts, numbers, listener);
+    return ChecksumScan.initializeChecksum(
+        new LatestVersion(tables, counters, accounts, numbers, listener), threadCount);
   }
 
   private static Counters sumCounters(

@@ -61,9 +61,6 @@ public final class FreeListRebuild implements AutoCloseable {
       long start = NodeReferences.toGranule(node);
       int sizeBytes = NodeHeader.getSizeBytes(addresses.getAddress(node));
       int granules = NodeReferences.getAllocatedGranules(start, sizeBytes);
-      if (granules <= 0 || start + granules > topGranule) {
-        throw new StoreFormatException("Invalid node size: granules=" + granules);
-      }
       if (start != runEnd) {
         finishRun();
         runStart = start;

@@ -112,8 +112,9 @@ public final class ImageBuilder implements VersionBuilder {
 
   @Override
   public LatestVersion buildLatestVersion(int threadCount) throws IOException {
-    return buildVersion(
-        threadCount, () -> tables.heap.finishImport(usedGranules, topGranule.get()));
+    return ChecksumScan.initializeChecksum(
+        buildVersion(threadCount, () -> tables.heap.finishImport(usedGranules, topGranule.get())),
+        threadCount);
   }
 
   /** {@code heapTask} makes the heap ready for allocations. */

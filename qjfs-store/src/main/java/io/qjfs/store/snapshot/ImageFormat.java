@@ -9,7 +9,7 @@ final class ImageFormat {
    * The first byte of every chunk. Increment it with each change of these chunks, or of the layout
    * of a node or a row; ImageLayoutTest fails until then.
    */
-  static final int VERSION = 7;
+  static final int VERSION = 8;
 
   /** Repeated: first reference (4 bytes), size in bytes (4), the bytes of adjacent nodes. */
   static final int NODES_CHUNK = 3;
@@ -26,7 +26,7 @@ final class ImageFormat {
   /** Repeated: an open file, as {@link OpenFileChunks} encodes it. */
   static final int OPEN_FILES_CHUNK = 7;
 
-  /** In a restart point, instead of the nodes and rows: their limits and their version. */
+  /** In a restart point, instead of the nodes and rows: their limits, version and checksum. */
   static final int LIMITS_CHUNK = 8;
 
   /** Each chunk costs one request. */

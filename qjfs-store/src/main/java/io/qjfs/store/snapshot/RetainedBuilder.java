@@ -10,7 +10,9 @@ import io.qjfs.store.table.LoggedRows;
 import io.qjfs.store.table.Tables;
 import io.qjfs.store.version.LatestVersion;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.util.concurrent.CompletionException;
 
 /**
  * Returns the tables that an earlier process has left to its {@link StoreRestartPoint}. It treats
@@ -32,6 +34,7 @@ public final class RetainedBuilder implements VersionBuilder {
   private long usedBytes;
   private long versionNumber;
   private long undoLimit;
+  private long memoryChecksum;
 
   public RetainedBuilder(Tables tables, RecordLog rowLog, BlockListener listener) {
     this.tables = tables;
@@ -52,6 +55,7 @@ public final class RetainedBuilder implements VersionBuilder {
     usedBytes = input.readVarint();
     versionNumber = input.readVarint();
     undoLimit = input.readVarint();
+    memoryChecksum = input.readLong();
     if (versionNumber > MAX_VERSION || undoLimit > MAX_UNDO_POSITION) {
       throw new StoreFormatException(
           "The versions must be numbered anew: versionNumber=%d, undoLimit=%d"
@@ -68,10 +72,31 @@ public final class RetainedBuilder implements VersionBuilder {
     LoggedRows.restoreRows(rowLog, directoryLimit, directories);
     directories.continueAt(undoLimit);
     image.raiseLimits(directoryLimit, 0);
-    LatestVersion latest =
-        image.buildVersion(threadCount, () -> tables.heap.adoptNodes(topGranule, usedBytes));
+    LatestVersion latest;
+    try {
+      latest = image.buildVersion(threadCount, () -> adoptNodes(threadCount));
+    } catch (CompletionException e) {
+      throw e.getCause() instanceof StoreFormatException damage ? damage : e;
+    }
     latest.continueAt(versionNumber);
+    latest.setMemoryChecksum(memoryChecksum);
     return latest;
+  }
+
+  /** Verifies every row and node, before any entry is decoded. */
+  private void adoptNodes(int threadCount) {
+    long checksum;
+    try {
+      checksum = ChecksumScan.computeChecksum(tables, directoryLimit, topGranule, threadCount);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    if (checksum != memoryChecksum) {
+      throw new StoreFormatException(
+          "The retained tables are damaged: checksum=%x, expected %x"
+              .formatted(checksum, memoryChecksum));
+    }
+    tables.heap.adoptNodes(topGranule, usedBytes);
   }
 
   @Override

@@ -42,6 +42,7 @@ public final class StoreRestartPoint implements AutoCloseable {
     limits.writeVarint(usedBytes);
     limits.writeVarint(pin.version.number());
     limits.writeVarint(pin.version.undoLimit());
+    limits.writeLong(pin.version.memoryChecksum());
     pin.beginScan();
     try {
       sink.acceptChunk(ImageFormat.LIMITS_CHUNK, limits.asByteBuffer());

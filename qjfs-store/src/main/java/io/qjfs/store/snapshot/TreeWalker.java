@@ -13,6 +13,9 @@ final class TreeWalker {
   /** Far above the height of any tree. */
   private static final int MAX_DEPTH = 32;
 
+  /** Keeps the arithmetic of sizes from overflowing. */
+  private static final int MAX_NODE_BYTES = Integer.MAX_VALUE - Byte.MAX_VALUE;
+
   /** Receives a node reference. */
   @FunctionalInterface
   interface NodeVisitor {
@@ -44,6 +47,12 @@ final class TreeWalker {
               .formatted(Integer.toUnsignedString(node), topGranule, depth));
     }
     long address = heap.getAddress(node);
+    int sizeBytes = NodeHeader.getSizeBytes(address);
+    if (sizeBytes <= 0
+        || sizeBytes > MAX_NODE_BYTES
+        || NodeReferences.toGranule(node) + NodeReferences.toGranules(sizeBytes) > topGranule) {
+      throw new StoreFormatException("Invalid node size: sizeBytes=" + sizeBytes);
+    }
     boolean isInterior = NodeHeader.isInterior(address);
     int slotCount = NodeHeader.getSlotCount(address);
     for (int index = 0; index < slotCount; index++) {

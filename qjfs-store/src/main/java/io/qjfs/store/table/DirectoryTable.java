@@ -8,6 +8,7 @@ import static io.qjfs.store.table.DirectoryRow.LINKS;
 import io.qjfs.common.memory.NativeMemory;
 import io.qjfs.common.memory.NativeRegion;
 import io.qjfs.common.memory.RegionSource;
+import io.qjfs.store.encoding.StoreFormatException;
 import java.lang.foreign.ValueLayout;
 import java.lang.invoke.VarHandle;
 import java.util.ArrayList;
@@ -24,6 +25,7 @@ import java.util.function.IntConsumer;
  */
 public final class DirectoryTable implements AutoCloseable {
   private static final VarHandle LONG = ValueLayout.JAVA_LONG.varHandle();
+  private static final long HASH_MULTIPLIER = 0xbf58476d1ce4e5b9L;
 
   public final UndoLog undoLog = new UndoLog();
 
@@ -142,6 +144,47 @@ public final class DirectoryTable implements AutoCloseable {
   public void continueAt(long undoLimit) {
     undoLog.skipTo(undoLimit);
     latestVersionStart = undoLimit;
+  }
+
+  /** Returns a hash of all fields but the history, which is 0 for a row that was never used. */
+  public long hashRow(int directory) {
+    long sum = 0;
+    for (int field = LINKS; field < FIELD_COUNT; field++) {
+      sum = addToHash(sum, getField(directory, field));
+    }
+    return sum * (2L * directory + 1);
+  }
+
+  private long hashImage(long position) {
+    long sum = 0;
+    for (int field = LINKS; field < FIELD_COUNT; field++) {
+      sum = addToHash(sum, undoLog.getField(position, field));
+    }
+    return sum * (2L * undoLog.getDirectory(position) + 1);
+  }
+
+  /** A bijection in each argument, so a change of one field always changes the hash. */
+  private static long addToHash(long hash, long value) {
+    long product = (hash + value) * HASH_MULTIPLIER;
+    return product ^ (product >>> Integer.SIZE);
+  }
+
+  /** Returns by how much the latest version has changed the sum of all {@link #hashRow} values. */
+  public long hashLatestChanges() {
+    long sum = 0;
+    for (long position = latestVersionStart; position < undoLog.getTailPosition(); position++) {
+      sum += hashRow(undoLog.getDirectory(position)) - hashImage(position);
+    }
+    return sum;
+  }
+
+  /** Throws if a row of a table that was just loaded refers to an image in the undo log. */
+  public void checkHistory(int directory) {
+    long position = DirectoryRow.getUndoPosition(getField(directory, HISTORY));
+    if (position >= latestVersionStart) {
+      throw new StoreFormatException(
+          "Invalid undo position: directory=%d, position=%d".formatted(directory, position));
+    }
   }
 
   /** Ends the latest version and returns its undo limit. */

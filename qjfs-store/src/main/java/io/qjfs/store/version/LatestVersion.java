@@ -35,6 +35,7 @@ public final class LatestVersion extends AbstractView {
 
   public final SnapshotCoverage snapshots = new SnapshotCoverage(this);
   private long versionNumber = 1;
+  private long memoryChecksum;
 
   // The last record that was not found. Every change looks up the same one, for safe mode.
   private @Nullable RecordType absentRecordType;
@@ -71,9 +72,19 @@ public final class LatestVersion extends AbstractView {
     versionNumber = firstVersionNumber;
   }
 
+  /** Sets the {@link Version#memoryChecksum} of the first version. */
+  public void setMemoryChecksum(long memoryChecksum) {
+    this.memoryChecksum = memoryChecksum;
+  }
+
   /** Returns the current state as a sealed version and begins the next one. */
   public Version sealVersion(long txid) {
     summaries.flushDeltas();
+    memoryChecksum += tables.directories.hashLatestChanges() + allocator.hashLatestChanges();
+    return beginNextVersion(txid);
+  }
+
+  private Version beginNextVersion(long txid) {
     Version sealed =
         new Version(
             versionNumber++,
@@ -86,7 +97,8 @@ public final class LatestVersion extends AbstractView {
             accounts.sealChanges(),
             accounts.getOpenFileBytes(),
             accounts.getBlockIndexBytes(),
-            getResidentBytes());
+            getResidentBytes(),
+            memoryChecksum);
     allocator.beginVersion(versionNumber);
     tables.openFiles.beginVersion(versionNumber);
     return sealed;
@@ -103,7 +115,8 @@ public final class LatestVersion extends AbstractView {
     invalidateAbsentRecord();
     counters.copyFrom(published.counters());
     snapshots.reloadSnapshots();
-    return sealVersion(published.txid());
+    memoryChecksum = published.memoryChecksum();
+    return beginNextVersion(published.txid());
   }
 
   /** Omits what restart points keep: no user could free it, and it goes within seconds. */

@@ -7,6 +7,8 @@ import io.qjfs.store.inode.Counters;
  *
  * @param number local to this store; increases with every seal and rollback
  * @param counters never modified
+ * @param memoryChecksum the sum of the hashes of its rows and nodes, as they are in memory. In
+ *     private memory, it omits the hashes of the loaded version.
  */
 public record Version(
     long number,
@@ -19,4 +21,5 @@ public record Version(
     long accountsPosition,
     long openFileBytes,
     long blockIndexBytes,
-    long residentBytes) {}
+    long residentBytes,
+    long memoryChecksum) {}

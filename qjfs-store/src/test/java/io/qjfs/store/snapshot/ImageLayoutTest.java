@@ -63,7 +63,7 @@ class ImageLayoutTest {
     }
 
     assertThat("version=%d hash=%016x".formatted(ImageFormat.VERSION, hash))
-        .isEqualTo("version=7 hash=f511b4e00aa36941");
+        .isEqualTo("version=8 hash=88d52bf6765fd90f");
   }
 
   @Test

@@ -118,18 +118,17 @@ class RetainedMemoryTest {
         StandardCopyOption.REPLACE_EXISTING);
     assertStartsWithoutMemory(id, "is a copy");
 
-    // Damage to a name, which only the recomputed digest shows.
+    // Damage to a name. No other server is left that could answer instead.
     fileSystem.mkdirs(new Path("/original-name"));
     waitForRestartPoints(id, 2);
     cluster.killJvm(id);
     replaceBytes(id, "original-name", "original-nbme");
-    startNode(id);
-    Polling.waitUntil(
-        "a rebuild", TIMEOUT, () -> readLogOfStart(id).contains("Loaded the checkpoint"));
-    assertThat(readLogOfStart(id)).containsSubsequence(ADOPTION_MESSAGE, "digest differs");
-    cluster.waitForState(id, "standby");
     cluster.killNode(cluster.waitForActive());
+    startNode(id);
     assertThat(fileSystem.exists(new Path("/original-name"))).isTrue();
+    assertThat(readLogOfStart(id))
+        .containsSubsequence("tables are damaged", "Loaded the checkpoint")
+        .doesNotContain(ADOPTION_MESSAGE);
     assertFilesIntact();
   }
 
