@@ -34,8 +34,12 @@ record CheckpointMaintenance(
           replicator.isCheckpointUrgent() && (!current.isActive() || journal.standbys().isEmpty());
       checkpointer.runPeriodicWork(journal, current.isActive(), isUrgent, current.getSnapshots());
     } catch (IOException | RuntimeException e) {
-      LOG.warn(
-          "Checkpoint maintenance failed and will be repeated: {}", Failures.describeFailure(e));
+      if (current.getSnapshots().isClosed()) {
+        LOG.info("Checkpoint maintenance is postponed, because the namespace is closing");
+      } else {
+        LOG.warn(
+            "Checkpoint maintenance failed and will be repeated: {}", Failures.describeFailure(e));
+      }
     }
   }
 

@@ -29,8 +29,13 @@ record ImageMaintenance(StoredImage image, ImageSchedule schedule, Checkpointer 
         storeImageIfDue(current.getCopySource(), checkpoint);
       }
     } catch (IOException | RuntimeException e) {
-      LOG.warn(
-          "Cannot store an image, so a cold start will be slower: {}", Failures.describeFailure(e));
+      if (current.getSnapshots().isClosed()) {
+        LOG.info("The image is not stored, because the namespace is closing");
+      } else {
+        LOG.warn(
+            "Cannot store an image, so a cold start will be slower: {}",
+            Failures.describeFailure(e));
+      }
     }
   }
 

@@ -80,6 +80,11 @@ public final class SnapshotSource implements AutoCloseable {
     }
   }
 
+  /** Returns whether a read fails only because the server stops or rebuilds its namespace. */
+  public synchronized boolean isClosed() {
+    return isClosed;
+  }
+
   private synchronized CompletableFuture<StateSnapshot> addRequest(Runnable pinAction)
       throws IOException {
     if (isClosed) {
