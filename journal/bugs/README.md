@@ -66,6 +66,7 @@ the verdicts on the bugs that were known at commit 988b1ed.
 - [A planned failover stalled clients with Hadoop's default backoff for 4 s](preconnect-stall.md)
 - [A resumed server was ready too early](ready-after-pause.md)
 - [Servers that had just given up the role counted as ready](slow-standby-ready.md)
+- [A restarted server answered without one holder](omitted-holders.md)
 - [A standby without storage nodes took over before a ready one](unready-standby-takeover.md)
 - [The warm-up wrote false lines to the server's log](warm-up-log.md)
 - [The warm-up failed with "Address already in use"](warm-up-port-taken.md)

@@ -19,7 +19,6 @@ import io.qjfs.simulation.invariant.Invariants;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
-import java.util.stream.Stream;
 import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.GetFileInfoRequestProto;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -93,23 +92,23 @@ class ReadinessScenarioTest {
     workload.stopStorageFaults();
     environment.runFor(10 * SECOND);
     runUntil(() -> isReady(standby) && isReady(lastStandby));
-    standby.kill();
     List.of(active, standby, lastStandby)
         .forEach(server -> disconnect(server, STORAGE_HOSTS.subList(0, 1), 60 * SECOND));
-    runUntil(
-        () ->
-            Stream.of(active, lastStandby)
-                .map(server -> workload.findServer(server).getBlocks().getStorageCoverage())
-                .allMatch(reach -> reach.reachableNodeCount() < STORAGE_HOSTS.size()));
+    // The node is now late, but not stale.
+    environment.runFor(1500 * MILLISECOND);
     workload.copyProbability = 1;
 
+    standby.kill();
     standby.start();
 
-    runUntil(() -> workload.findServer(standby) != null);
-    runUntil(
-        () -> isReady(standby) || getReadiness(standby) instanceof Readiness.AwaitingOmittedNodes);
-    assertThat(getReadiness(standby)).isEqualTo(new Readiness.AwaitingOmittedNodes(1));
-    runUntil(() -> isReady(standby));
+    List<Readiness> samples = new ArrayList<>();
+    for (int elapsedMillis = 0; elapsedMillis < 10_000 && !isReady(standby); elapsedMillis += 5) {
+      environment.runFor(5 * MILLISECOND);
+      if (workload.findServer(standby) != null) {
+        samples.add(getReadiness(standby));
+      }
+    }
+    assertThat(samples).endsWith(new Readiness.AwaitingOmittedNodes(1), new Readiness.Ready());
   }
 
   @Test
