@@ -84,6 +84,41 @@ an undo record for each change of a height, would remove it.
 
 Reboot, cold start and the copy pacer's last fix were not measured at full size either.
 
+## A checksum before the first answer
+
+One changed byte in the memory of a stopped server gave wrong answers until the digest was recomputed, minutes later at scale 1.
+
+| Design | Assessment |
+|---|---|
+| Recompute the digest first | Not built. It decodes every inode, and covers neither summaries nor the interior nodes of trees. |
+| A checksum in each node, verified at its first use | Not built. The header has no free bit, and each lookup would test a flag. |
+| Let the keeper hash the memory after the kill | Not built. The next process starts within a second, and earlier damage would pass. |
+| **One sum of row and node hashes in each version** | Chosen. Sealing a version hashes its new and retired nodes and its changed rows. The restart's scan runs beside the pass for the heights. |
+
+At scale 1, taking over the namespace took 2.6 to 4.2 s (mean 3.3, six restarts) instead of 1.8 to 3.7 (mean 2.8, five restarts on another host). The cost per change was not
+measured alone: `steady` needed 115 µs per operation, and 106 in the earlier run. A load or copy makes the same scan once. The block index has no such sum, because a kill can tear a row and its sum apart.
+
+That run also discarded both servers' memory at their fourth restart, and the return took 66 s. The limit of three unverified restarts waited for the digest, which had not been recomputed
+even after 210 s. The limit now only guards against memory that makes a process hang, so a ready server that has finished its passes resets the count.
+
+## The warm-up is not what delays the clients
+
+**Wrong guess:** that the three scratch clusters had raised the slowest call of the return from 326 to 528 ms to 664 to 807 ms. Six kills in one run at scale 1, with the checksum, each with another variant.
+Cores are user, kernel, and threads that wait for a CPU, during the replay, which had the slowest call every time.
+
+| Warm-up | Warm, s | Slowest call, ms | Restarting server | Active | Load generator |
+|---|---|---|---|---|---|
+| Three clusters | 15.7 | 781 | 7.5/1.1/12 | 7.3/2.5/11 | 3.8/2/9 |
+| One cluster | 12.9 | 674 | 8/1.1/12 | 7.5/2.6/11 | 3.6/2.2/8.9 |
+| Two of three stop at 40,000 calls | 12.1 | 1,465 | 8.6/1.2/15 | 7.4/2.3/12 | 3.6/2/9.4 |
+| The same, with 6 compiler threads instead of 12 | 15.9 | 1,303 | 8.8/1.2/12 | 7.4/2.4/13 | 3.6/1.9/9.6 |
+| The same, with 12, and the optimizing ones at a low priority | 16.6 | 1,090 | 7.9/1.3/14 | 7.7/2.4/12 | 3.7/2/9 |
+| The last variant, at the run's first kill | 9.9 | 251 | 9.2/1.4/8.8 | 4.7/2.9/5.4 | 2.1/2.3/5.1 |
+
+No variant was kept. The slowest call follows the load of the *other* processes: in the last row, the active and the load generator used 4 cores less. With about 27 of 32 virtual cores busy, the active's threads
+wait for a CPU whatever the restarting server's threads do. In the other rows, the active had itself restarted less than 2 minutes earlier, and probably still ran its passes and its verification. The machine's saturation
+stands in the way of the target of 100 ms, and a standby on its own machine does not share it. Two of these restarts waited 0.8 and 2.1 s for [omitted nodes](bugs/omitted-holders.md).
+
 ## Kills
 
 A round of `restart-soak` took 58 s on 3 busy cores even with 80,000 inodes, because a server's start dominates. At its load, a kill also rarely interrupts a change. So `KilledStoreTest` and

@@ -16,7 +16,7 @@ registrations, and the same code that derives free lists, counts and checksums f
 | Derived state | Keeping it crash-consistent: every counter, free list and checksum would need an undo record on the hot paths. | One pass rebuilds it, and thereby verifies the index. This pass is what the design costs. |
 | Directory rows | The snapshots' `PinnedRows`: its index is sparse, so each point would cost the sequencer up to one page fault per changed directory. | An append-only log |
 | Reports since the point | Keeping the rows of newer blocks: the replay adds those blocks again. Dropping them: their targets would stay unreported, and be removed after 10 minutes. | A log of incremental reports. It stands for the queues that nodes keep for a copy's receiver. |
-| The first point after a restart | Only after the store's digest is recomputed: a second restart within about a minute would be a slow one. | At once, but at most three unverified restarts in a row |
+| The first point after a restart | Only after the store's digest is recomputed: a second restart within about a minute would be a slow one. | At once, but at most three [unverified](deferred-passes.md#a-checksum-before-the-first-answer) restarts in a row |
 
 An unverified server may be the source of a copy, as after a copy: the receiver recomputes the digest itself, and the alternative is a load of minutes.
 

@@ -177,14 +177,12 @@ final class ServiceSupervisor {
           if (storedMoves != null) {
             storedMoves.applyPendingMoves();
           }
-          retention.startPassesIfDue(
-              current.getReadiness() instanceof Readiness.Ready,
-              context.rebuildRequests()::requestRebuild);
+          boolean isReady = current.getReadiness() instanceof Readiness.Ready;
+          retention.startPassesIfDue(isReady, context.rebuildRequests()::requestRebuild);
           if (current.hasDigestMismatch()) {
             retention.withdrawRestartPoint();
           } else {
-            retention.renewRestartPoint(
-                current.getRestartSource(), !checkpointer.isCopyUnverified());
+            retention.renewRestartPoint(current.getRestartSource(), isReady);
           }
         } while (!context.rebuildRequests().pollRequest(RENEWAL_POLL_INTERVAL));
         CheckpointRequirement requirement = context.rebuildRequests().awaitRequest();

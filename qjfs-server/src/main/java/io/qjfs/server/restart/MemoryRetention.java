@@ -151,12 +151,10 @@ public final class MemoryRetention implements AutoCloseable {
     LOG.warn("Discarding the retained memory: {}", Failures.describeFailure(cause));
   }
 
-  /**
-   * Call it often while the server runs. {@code isVerified} is false until a digest is recomputed.
-   */
-  public void renewRestartPoint(RestartPoint.Source source, boolean isVerified)
+  /** Call it often while the server runs. */
+  public void renewRestartPoint(RestartPoint.Source source, boolean isServerReady)
       throws IOException, InterruptedException {
-    if (isVerified && findPasses().map(DeferredPasses::isFinished).orElse(true)) {
+    if (isServerReady && findPasses().map(DeferredPasses::isFinished).orElse(true)) {
       unverifiedRestartCount = 0;
     }
     if (retained != null) {

@@ -7,7 +7,7 @@ import io.qjfs.server.state.StateVersion;
  * What a restart point holds.
  *
  * @param version the txid, with the digest that the journal records for it
- * @param unverifiedRestartCount the restarts since the digest was last recomputed from every record
+ * @param unverifiedRestartCount the restarts since a process was last ready and had recounted
  */
 public record RestartHeader(
     ClusterIdentity identity,
