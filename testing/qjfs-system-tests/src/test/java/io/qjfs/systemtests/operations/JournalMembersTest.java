@@ -3,18 +3,14 @@ package io.qjfs.systemtests.operations;
 import static io.qjfs.systemtests.operations.StockClientLoad.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.qjfs.common.config.ClusterConfig;
-import io.qjfs.common.config.JournalServerConfig;
 import io.qjfs.harness.Commands;
 import io.qjfs.harness.LocalCluster;
 import io.qjfs.harness.Polling;
+import io.qjfs.systemtests.TestClusters;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -26,7 +22,6 @@ class JournalMembersTest {
   @TempDir private Path directory;
   private LocalCluster cluster;
   private Path configFile;
-  private int basePort;
 
   @Test
   void growsAndShrinksThroughKillsOfTheActive() throws Exception {
@@ -38,10 +33,9 @@ class JournalMembersTest {
         var load = new StockClientLoad(started.openFileSystem())) {
       cluster = started;
       configFile = cluster.getDirectory().resolve("qjfs.yaml");
-      basePort = ClusterConfig.load(configFile).getJournalServer("jn1").journalPort();
       cluster.waitUntilHealthy();
       assertThat(runQjfs("admin journal remove jn1").errorOutput()).contains("survive no failure");
-      listServers(1, 5);
+      TestClusters.listJournalServers(configFile, 1, 5);
       runQjfs("certificates generate").getOutputOrThrow();
       cluster.startNode("jn4");
       cluster.startNode("jn5");
@@ -67,7 +61,7 @@ class JournalMembersTest {
       runQjfs("admin journal remove jn2").getOutputOrThrow();
       cluster.waitForState("jn2", "no-member");
       cluster.killNode("jn2");
-      listServers(3, 5);
+      TestClusters.listJournalServers(configFile, 3, 5);
       runQjfs("admin reload").getOutputOrThrow();
       runQjfs("admin status --wait 120").getOutputOrThrow();
 
@@ -98,25 +92,9 @@ class JournalMembersTest {
   }
 
   private void checkMemberCannotLeaveTheFile() throws IOException {
-    listServers(3, 5);
+    TestClusters.listJournalServers(configFile, 3, 5);
     assertThat(runQjfs("admin reload --id ns1").output()).contains("lacks the member jn2");
-    listServers(1, 5);
-  }
-
-  /** Sets {@code journal-servers} to the servers with these numbers, at the launcher's ports. */
-  private void listServers(int firstNumber, int lastNumber) throws IOException {
-    JournalServerConfig template = ClusterConfig.load(configFile).getJournalServer("jn3");
-    String servers =
-        IntStream.rangeClosed(firstNumber, lastNumber)
-            .mapToObj(
-                number -> {
-                  int port = basePort + 3 * (number - 1);
-                  return "{id: jn%d, host: %s, journal-port: %d, admin-port: %d, http-port: %d, data-directory: jn%1$d/data}"
-                      .formatted(number, template.host(), port, port + 1, port + 2);
-                })
-            .collect(Collectors.joining(", ", "journal-servers=[", "]"));
-    Files.writeString(
-        configFile, ClusterConfig.applyOverrides(Files.readString(configFile), List.of(servers)));
+    TestClusters.listJournalServers(configFile, 1, 5);
   }
 
   private Commands.Result runQjfs(String arguments) {

@@ -30,6 +30,10 @@ final class ReleaseFixture implements AutoCloseable {
   /** The same workload runs below each: before the checkpoint, and after it. */
   static final List<String> ROOTS = List.of("/checkpointed", "/journaled");
 
+  /** These have no snapshots or erasure coding, and their backups contain the whole state. */
+  static final List<String> LEVEL_ZERO_RELEASES = List.of("0.1.0", "0.2.0", "988b1ed", "0.3.0");
+
+  static final String DIGEST_FILE = "digest.txt";
   static final String LISTING_FILE = "listing.txt";
   static final String TOKEN_FILE = "tokens.txt";
   static final String BACKUP_FILE = "backup";
@@ -93,15 +97,26 @@ final class ReleaseFixture implements AutoCloseable {
     return results;
   }
 
-  /** Returns one line per inode and retried call. */
+  /** Returns one line per inode, also of snapshots, and per retried call. */
   List<String> listState() throws IOException {
-    List<String> lines = new ArrayList<>();
-
-    listSubtree("/", newCall().getFileInfo("/"), lines);
+    List<String> lines = listInodes();
     for (String root : ROOTS) {
       lines.addAll(sendRetriedCalls(root));
     }
     return lines;
+  }
+
+  List<String> listInodes() throws IOException {
+    List<String> lines = new ArrayList<>();
+    listSubtree("/", newCall().getFileInfo("/"), lines);
+    return lines;
+  }
+
+  private void listChildren(String path, List<String> lines) throws IOException {
+    for (var child :
+        newCall().getListing(path, HdfsFileStatus.EMPTY_NAME, false).getPartialListing()) {
+      listSubtree(child.getFullName(path), child, lines);
+    }
   }
 
   private void listSubtree(String path, HdfsFileStatus status, List<String> lines)
@@ -122,12 +137,15 @@ final class ReleaseFixture implements AutoCloseable {
     for (var attribute : newCall().getXAttrs(path, null)) {
       fields.add(attribute.getName() + "=" + HexFormat.of().formatHex(attribute.getValue()));
     }
+    if (status.isErasureCoded()) {
+      fields.add(newCall().getErasureCodingPolicy(path).getName());
+    }
+    if (status.isSnapshotEnabled() && !path.contains("/.snapshot/")) {
+      listChildren(path + "/.snapshot", lines);
+    }
     if (status.isDirectory()) {
       fields.add(newCall().getContentSummary(path).toString().strip().replaceAll(" +", " "));
-      for (var child :
-          newCall().getListing(path, HdfsFileStatus.EMPTY_NAME, false).getPartialListing()) {
-        listSubtree(child.getFullName(path), child, lines);
-      }
+      listChildren(path, lines);
     } else {
       // getBlockLocations fails for an open block whose holders are absent.
       LocatedBlocks blocks =

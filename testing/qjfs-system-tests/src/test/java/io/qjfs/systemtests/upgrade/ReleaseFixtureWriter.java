@@ -6,13 +6,16 @@ import static io.qjfs.systemtests.upgrade.ReleaseFixture.LEASE_HOLDER;
 import io.qjfs.common.admin.Json;
 import io.qjfs.faulttests.faults.DiskDamage;
 import io.qjfs.harness.LocalCluster;
+import io.qjfs.harness.Polling;
 import io.qjfs.storagesim.ReplicaState;
 import io.qjfs.storagesim.SimulatorControl;
 import io.qjfs.storagesim.site.NodeTopology;
+import io.qjfs.systemtests.TestClusters;
 import io.qjfs.systemtests.clients.KerberosRealm;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -28,10 +31,12 @@ import org.apache.hadoop.fs.permission.AclEntry;
 import org.apache.hadoop.fs.permission.FsPermission;
 import org.apache.hadoop.hdfs.XAttrHelper;
 import org.apache.hadoop.hdfs.protocol.DatanodeInfo;
+import org.apache.hadoop.hdfs.protocol.ErasureCodingPolicy;
 import org.apache.hadoop.hdfs.protocol.ExtendedBlock;
 import org.apache.hadoop.hdfs.protocol.HdfsConstants.DatanodeReportType;
 import org.apache.hadoop.hdfs.protocol.LocatedBlock;
 import org.apache.hadoop.io.EnumSetWritable;
+import org.apache.hadoop.io.erasurecode.ECSchema;
 import org.apache.hadoop.security.token.Token;
 
 /**
@@ -40,6 +45,7 @@ import org.apache.hadoop.security.token.Token;
  */
 final class ReleaseFixtureWriter {
   private static final int SIMULATED_NODES = 8;
+  private static final String EXCLUDE_FILE = "exclude";
   private static final Duration IDLE_INTERVAL = Duration.ofSeconds(1);
 
   private final ReleaseFixture fixture;
@@ -60,6 +66,7 @@ final class ReleaseFixtureWriter {
             new SimulatorControl(
                 List.of(cluster.getStatus().getNode("storage").getSocketAddress()))) {
       var writer = new ReleaseFixtureWriter(fixture, simulator);
+      addAndRemoveJournalServer(cluster);
       // The retry table evicts outcomes, and the journal purges a segment.
       for (int index = 0; index < 700; index++) {
         fixture.newCall().setTimes("/", index, index);
@@ -68,7 +75,10 @@ final class ReleaseFixtureWriter {
       for (String root : ReleaseFixture.ROOTS) {
         writer.writeClosedFiles(root);
         writer.writeAttributes(root);
+        writer.writeSnapshots(root + "/snapshots");
+        writer.writeErasureCodedFiles(root + "/striped");
         writer.writeOpenFiles(root);
+        writer.excludeNodes(directory, root);
         tokens.addAll(
             KerberosRealm.runAs(realm.logIn(ReleaseFixture.SUPERUSER), () -> issueTokens(cluster)));
         fixture.sendRetriedCalls(root);
@@ -80,6 +90,9 @@ final class ReleaseFixtureWriter {
       Thread.sleep(IDLE_INTERVAL);
       Files.write(output.resolve(ReleaseFixture.TOKEN_FILE), tokens);
       Files.write(output.resolve(ReleaseFixture.LISTING_FILE), fixture.listState());
+      Files.writeString(
+          output.resolve(ReleaseFixture.DIGEST_FILE),
+          fixture.probe.getStatus(fixture.activeId).requiredAt("/namespace/digest").asString());
       copyClusterFiles(directory, output);
     }
     ToolProvider.findFirst("jar")
@@ -88,13 +101,16 @@ final class ReleaseFixtureWriter {
   }
 
   /** No lease or token expires, and no block recovery is repeated. */
-  private static LocalCluster startCluster(Path directory) {
+  private static LocalCluster startCluster(Path directory) throws IOException {
+    Files.createFile(directory.resolve(EXCLUDE_FILE));
     return LocalCluster.newBuilder(directory)
         .addArguments("--storage-nodes=" + SIMULATED_NODES)
         .setConfig("journal.segment-bytes", 65536)
         .setConfig("checkpoint.retained-edits", 0)
         .setConfig("resources.retry-table-outcomes", 500)
         .setConfig("storage.heartbeat-interval", "200ms")
+        .setConfig("storage.exclude-file", EXCLUDE_FILE)
+        .setConfig("namespace.access-time-precision", "0s")
         .setConfig("namespace.superuser", ReleaseFixture.SUPERUSER)
         .setConfig("namespace.lease-soft-limit", "10h")
         .setConfig("namespace.lease-hard-limit", "20h")
@@ -106,6 +122,25 @@ final class ReleaseFixtureWriter {
         .setConfig("security.kerberos.token-renew-interval", "36500d")
         .setConfig("security.kerberos.token-max-lifetime", "36500d")
         .start();
+  }
+
+  /** Leaves the original members, whose state files then have a member list. */
+  private static void addAndRemoveJournalServer(LocalCluster cluster) throws IOException {
+    Path configFile = cluster.getDirectory().resolve("qjfs.yaml");
+    String option = "--dir=" + cluster.getDirectory();
+    TestClusters.listJournalServers(configFile, 1, 4);
+    LocalCluster.runQjfs("certificates", "generate", option).getOutputOrThrow();
+    cluster.startNode("jn4");
+    Polling.waitUntil(
+        "a reload",
+        Duration.ofMinutes(2),
+        () -> LocalCluster.runQjfs("admin", "reload", option).exitCode() == 0);
+    cluster.waitForState("jn4", "no-member");
+    LocalCluster.runQjfs("admin", "journal", "add", "jn4", option).getOutputOrThrow();
+    LocalCluster.runQjfs("admin", "journal", "remove", "jn4", option).getOutputOrThrow();
+    cluster.killNode("jn4");
+    TestClusters.listJournalServers(configFile, 1, 3);
+    LocalCluster.runQjfs("admin", "reload", option).getOutputOrThrow();
   }
 
   /** Returns a valid token and a canceled one. */
@@ -122,6 +157,7 @@ final class ReleaseFixtureWriter {
   private static void copyClusterFiles(Path directory, Path output) throws IOException {
     Files.copy(directory.resolve("qjfs.yaml"), output.resolve("qjfs.yaml"));
     Files.copy(directory.resolve("launcher.properties"), output.resolve("launcher.properties"));
+    Files.copy(directory.resolve(EXCLUDE_FILE), output.resolve(EXCLUDE_FILE));
     for (String id : List.of("ns1", "ns2", "jn1", "jn2", "jn3")) {
       DiskDamage.copyDirectory(
           directory.resolve(id, "data"), Files.createDirectory(output.resolve(id)).resolve("data"));
@@ -172,6 +208,62 @@ final class ReleaseFixtureWriter {
         .newCall()
         .modifyAclEntries(root + "/b", AclEntry.parseAclSpec("default:group:staff:r-x", true));
     ReleaseFixture.createFile(fixture.newCall(), root + "/b/inherits-acl");
+  }
+
+  /** Makes each kind of change after a snapshot, and deletes one snapshot between two others. */
+  private void writeSnapshots(String root) throws IOException {
+    for (String name : List.of("deleted", "truncated", "changed", "a/moved", "b/deleted")) {
+      writeFile(root + "/" + name, BLOCK_SIZE, 10);
+    }
+    ReleaseFixture.createFile(fixture.newCall(), root + "/open");
+    addBlock(root + "/open", null);
+    fixture.newCall().fsync(root + "/open", 0, LEASE_HOLDER, 30);
+    fixture.newCall().allowSnapshot(root);
+    fixture.newCall().createSnapshot(root, "initial");
+    fixture.newCall().delete(root + "/deleted", false);
+    fixture.newCall().delete(root + "/open", false);
+    fixture.newCall().truncate(root + "/truncated", BLOCK_SIZE, LEASE_HOLDER);
+    fixture.newCall().createSnapshot(root, "middle");
+    fixture.newCall().setOwner(root + "/changed", "alice", "analysts");
+    fixture.newCall().rename(root + "/a", root + "-moved");
+    writeFile(root + "/created", 1);
+    fixture.newCall().createSnapshot(root, "last");
+    fixture.newCall().delete(root + "/b", true);
+    fixture.newCall().deleteSnapshot(root, "middle");
+    fixture.newCall().renameSnapshot(root, "initial", "first");
+  }
+
+  /** Adds a policy, and writes a closed and an open file with it. */
+  private void writeErasureCodedFiles(String root) throws IOException {
+    int cellSize =
+        1024 * (1 + ReleaseFixture.ROOTS.indexOf(root.substring(0, root.lastIndexOf('/'))));
+    var policy = new ErasureCodingPolicy(new ECSchema("xor", 2, 1), cellSize);
+    fixture.newCall().addErasureCodingPolicies(new ErasureCodingPolicy[] {policy});
+    fixture.newCall().enableErasureCodingPolicy(policy.getName());
+    fixture.newCall().mkdirs(root, new FsPermission("755"), true);
+    fixture.newCall().setErasureCodingPolicy(root, policy.getName());
+    ReleaseFixture.createFile(fixture.newCall(), root + "/closed");
+    LocatedBlock targets = addBlock(root + "/closed", null);
+    ExtendedBlock group = targets.getBlock();
+    for (int index = 0; index < policy.getNumDataUnits() + policy.getNumParityUnits(); index++) {
+      simulator.storeReplicas(
+          group.getBlockId() + index,
+          group.getGenerationStamp(),
+          cellSize,
+          ReplicaState.FINALIZED,
+          NodeTopology.parseNodeIndex(targets.getLocations()[index].getDatanodeUuid()));
+    }
+    group.setNumBytes(2L * cellSize);
+    completeFile(root + "/closed", group);
+    ReleaseFixture.createFile(fixture.newCall(), root + "/open");
+    addBlock(root + "/open", null);
+  }
+
+  /** Journals one more exclude rule, for an address that no storage node has. */
+  private void excludeNodes(Path directory, String root) throws IOException {
+    String line = "127.0.0.1:%d\n".formatted(1 + ReleaseFixture.ROOTS.indexOf(root));
+    Files.writeString(directory.resolve(EXCLUDE_FILE), line, StandardOpenOption.APPEND);
+    fixture.newCall().refreshNodes();
   }
 
   /** Leaves one file in each state of the last block. */

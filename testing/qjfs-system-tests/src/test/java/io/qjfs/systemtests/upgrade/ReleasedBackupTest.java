@@ -19,7 +19,7 @@ class ReleasedBackupTest {
   void restoresBackup(String release, @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory)
       throws Exception {
     try (var released = new ReleasedCluster(release, directory)) {
-      released.archive.restoreBackup();
+      released.restoreBackup();
       // A server loads a checkpoint only if the loaded state has the digest in its header.
       try (var files = Files.walk(directory.resolve("ns1"))) {
         Path restored =

@@ -18,10 +18,15 @@ import org.apache.hadoop.security.token.Token;
 /** A release's fixture, prepared to run without storage nodes, and the checks of its content. */
 final class ReleasedCluster implements AutoCloseable {
   final Path directory;
-  final ReleaseArchive archive;
+  private final ReleaseArchive archive;
+  private final boolean isLevelZero;
+
+  /** Tokens and retry outcomes. */
+  private boolean hasSecrets = true;
 
   ReleasedCluster(String release, Path directory) throws Exception {
     this.directory = directory;
+    isLevelZero = ReleaseFixture.LEVEL_ZERO_RELEASES.contains(release);
     archive = new ReleaseArchive(release, directory);
     // Only the keytab is needed: servers never contact the KDC.
     new KerberosRealm(directory).close();
@@ -49,6 +54,18 @@ final class ReleasedCluster implements AutoCloseable {
         "launcher.properties", text -> text.replaceAll("(storage-nodes|simulators)=\\d+", "$1=0"));
   }
 
+  void restoreBackup() throws IOException {
+    archive.restoreBackup();
+    hasSecrets = isLevelZero;
+  }
+
+  /** Returns the digest at the end of the fixture's journal. */
+  long readFinalDigest() throws IOException {
+    return isLevelZero
+        ? readBackupDigest()
+        : Long.parseLong(Files.readString(directory.resolve(ReleaseFixture.DIGEST_FILE)));
+  }
+
   long readBackupDigest() throws IOException {
     return readDigest(directory.resolve(ReleaseFixture.BACKUP_FILE));
   }
@@ -61,7 +78,14 @@ final class ReleasedCluster implements AutoCloseable {
 
   void checkListing(LocalCluster cluster) throws IOException {
     try (var fixture = new ReleaseFixture(cluster)) {
-      assertThat(fixture.listState()).containsExactlyElementsOf(readExpectedListing());
+      List<String> expectedLines = readExpectedListing();
+      if (hasSecrets) {
+        assertThat(fixture.listState()).containsExactlyElementsOf(expectedLines);
+      } else {
+        assertThat(fixture.listInodes())
+            .containsExactlyElementsOf(
+                expectedLines.stream().filter(line -> !line.contains("/retried ")).toList());
+      }
     }
   }
 
@@ -69,11 +93,15 @@ final class ReleasedCluster implements AutoCloseable {
   void checkChanges(LocalCluster cluster) throws IOException {
     try (var fixture = new ReleaseFixture(cluster)) {
       List<String> tokens = Files.readAllLines(directory.resolve(ReleaseFixture.TOKEN_FILE));
-      for (int index = 0; index < tokens.size(); index += 2) {
-        fixture.newCall().cancelDelegationToken(decodeToken(tokens.get(index)));
-        var canceled = decodeToken(tokens.get(index + 1));
-        assertThatThrownBy(() -> fixture.newCall().cancelDelegationToken(canceled))
-            .hasMessageContaining("token is unknown");
+      for (int index = 0; index < tokens.size(); index++) {
+        var token = decodeToken(tokens.get(index));
+        // Every second token was canceled.
+        if (hasSecrets && index % 2 == 0) {
+          fixture.newCall().cancelDelegationToken(token);
+        } else {
+          assertThatThrownBy(() -> fixture.newCall().cancelDelegationToken(token))
+              .hasMessageContaining("token is unknown");
+        }
       }
       for (String root : ReleaseFixture.ROOTS) {
         assertThat(

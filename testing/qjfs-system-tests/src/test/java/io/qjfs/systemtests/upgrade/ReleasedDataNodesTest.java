@@ -7,6 +7,7 @@ import io.qjfs.harness.LocalCluster;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.Set;
 import org.apache.hadoop.fs.FileSystem;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Timeout;
@@ -27,21 +28,21 @@ class ReleasedDataNodesTest {
   @AutoClose private ReleaseArchive archive;
 
   @ParameterizedTest
-  @ValueSource(strings = {"0.1.0", "0.2.0", "988b1ed", "0.3.0"})
+  @ValueSource(strings = {"0.1.0", "0.2.0", "988b1ed", "0.3.0", "0.4.0"})
   void readsFilesAfterAnUpgrade(String release) throws IOException {
     archive = new ReleaseArchive(release + "-data-nodes", directory);
-    startAndReadFiles("/checkpointed", "/journaled");
+    startAndReadFiles(release, "/checkpointed", "/journaled");
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"0.2.0", "988b1ed", "0.3.0"})
+  @ValueSource(strings = {"0.2.0", "988b1ed", "0.3.0", "0.4.0"})
   void readsFilesAfterARestore(String release) throws IOException {
     archive = new ReleaseArchive(release + "-data-nodes", directory);
     archive.restoreBackup();
-    startAndReadFiles("/checkpointed");
+    startAndReadFiles(release, "/checkpointed");
   }
 
-  private void startAndReadFiles(String... roots) throws IOException {
+  private void startAndReadFiles(String release, String... roots) throws IOException {
     try (LocalCluster cluster =
             LocalCluster.newBuilder(directory)
                 .setConfig("storage.heartbeat-interval", "250ms")
@@ -50,15 +51,21 @@ class ReleasedDataNodesTest {
       for (String root : roots) {
         assertContent(fileSystem, root + "/large", 150_000);
         assertContent(fileSystem, root + "/appended", 2_000);
+        if (!ReleaseFixture.LEVEL_ZERO_RELEASES.contains(release)) {
+          assertContent(fileSystem, root + "/.snapshot/first/appended", 1_000);
+          assertContent(fileSystem, root + "/.snapshot/first/deleted", 100);
+          assertContent(fileSystem, root + "/striped/file", 150_000);
+        }
       }
     }
   }
 
   private static void assertContent(FileSystem fileSystem, String path, int lineCount)
       throws IOException {
+    String originalPath = path.replace("/.snapshot/first", "");
     StringBuilder expected = new StringBuilder();
     for (int index = 0; index < lineCount; index++) {
-      expected.append(path).append(' ').append(index / 1000).append('\n');
+      expected.append(originalPath).append(' ').append(index / 1000).append('\n');
     }
     try (var input = fileSystem.open(new org.apache.hadoop.fs.Path(path))) {
       assertThat(Arrays.mismatch(input.readAllBytes(), expected.toString().getBytes(UTF_8)))

@@ -35,7 +35,7 @@ import org.junit.jupiter.params.provider.FieldSource;
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 @Timeout(300)
 class ReleasedDataTest {
-  static final List<String> RELEASES = List.of("0.1.0", "0.2.0", "988b1ed", "0.3.0");
+  static final List<String> RELEASES = List.of("0.1.0", "0.2.0", "988b1ed", "0.3.0", "0.4.0");
   private static final Pattern PROMOTION =
       Pattern.compile("Changed the role to Active.* digest=(-?\\d+)]");
 
@@ -87,7 +87,7 @@ class ReleasedDataTest {
   @Test
   @Order(1)
   void loadsCheckpointAndReplaysJournal() throws IOException {
-    assertThat(loadedDigest).isEqualTo(released.readBackupDigest());
+    assertThat(loadedDigest).isEqualTo(released.readFinalDigest());
     released.checkListing(cluster);
   }
 
