@@ -7,7 +7,6 @@ import io.qjfs.harness.LocalCluster;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Arrays;
-import java.util.Set;
 import org.apache.hadoop.fs.FileSystem;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Timeout;
