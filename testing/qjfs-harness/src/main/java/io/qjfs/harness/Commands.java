@@ -39,6 +39,7 @@ public final class Commands {
         builder.redirectOutput(outputFile.toFile()).redirectError(errorFile.toFile());
         builder.environment().putAll(environment);
         int exitCode = waitForExit(builder.start(), command);
+        CompletedSteps.recordStep();
         return new Result(
             command, exitCode, Files.readString(outputFile), Files.readString(errorFile));
       } finally {

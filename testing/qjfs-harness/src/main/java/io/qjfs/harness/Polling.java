@@ -42,6 +42,7 @@ public final class Polling {
       try {
         value = source.call();
         if (condition.test(value)) {
+          CompletedSteps.recordStep();
           return value;
         }
       } catch (InterruptedException e) {

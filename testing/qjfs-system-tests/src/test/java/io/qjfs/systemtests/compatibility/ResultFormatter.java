@@ -65,6 +65,7 @@ final class ResultFormatter {
               block.isStriped(),
               // With several DataNodes, the exact count depends on the timing of their reports.
               block.getLocations().length > 0,
+              block.isStriped() ? 0 : countRepeatedLocations(block),
               block.isCorrupt());
       case ContentSummary summary ->
           formatValues(
@@ -92,6 +93,10 @@ final class ResultFormatter {
       case AclStatus acl -> formatValues(acl.toString(), acl.getPermission());
       default -> result.toString();
     };
+  }
+
+  private static long countRepeatedLocations(LocatedBlock block) {
+    return block.getLocations().length - Arrays.stream(block.getLocations()).distinct().count();
   }
 
   private static String formatValues(Object... values) {

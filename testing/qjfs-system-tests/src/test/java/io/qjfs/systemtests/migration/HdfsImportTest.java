@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.qjfs.harness.LocalCluster;
 import io.qjfs.harness.Polling;
+import io.qjfs.systemtests.ProgressTimeout;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -31,12 +32,11 @@ import org.apache.hadoop.hdfs.protocol.HdfsFileStatus;
 import org.apache.hadoop.hdfs.protocol.LocatedBlocks;
 import org.apache.hadoop.io.erasurecode.ECSchema;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Moves a cluster that Apache HDFS has written to qjfs, back, and to qjfs again. */
-@Timeout(900)
+@ProgressTimeout(seconds = 900)
 class HdfsImportTest {
   private static final int NODE_COUNT = 3;
   private static final Duration TIMEOUT = Duration.ofMinutes(2);

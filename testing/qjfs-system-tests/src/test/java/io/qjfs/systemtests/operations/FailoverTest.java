@@ -8,6 +8,7 @@ import io.qjfs.harness.ClusterStatus;
 import io.qjfs.harness.LocalCluster;
 import io.qjfs.harness.Polling;
 import io.qjfs.harness.StockClients;
+import io.qjfs.systemtests.ProgressTimeout;
 import io.qjfs.systemtests.faults.Workloads;
 import java.io.IOException;
 import java.net.Socket;
@@ -34,12 +35,11 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
 /** The promises, as a stock client observes them while real processes fail. */
-@Timeout(300)
+@ProgressTimeout(seconds = 300)
 class FailoverTest {
   @TempDir(cleanup = CleanupMode.ON_SUCCESS)
   static java.nio.file.Path directory;

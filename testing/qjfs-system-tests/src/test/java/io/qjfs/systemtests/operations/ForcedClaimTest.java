@@ -7,6 +7,7 @@ import io.qjfs.common.admin.Json;
 import io.qjfs.harness.Commands;
 import io.qjfs.harness.LocalCluster;
 import io.qjfs.harness.Polling;
+import io.qjfs.systemtests.ProgressTimeout;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -16,11 +17,10 @@ import java.util.stream.Stream;
 import org.apache.hadoop.fs.FileSystem;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Forces claims after jn1 and jn2 have lost their disks. The steps share one cluster. */
-@Timeout(600)
+@ProgressTimeout(seconds = 600)
 class ForcedClaimTest {
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
 

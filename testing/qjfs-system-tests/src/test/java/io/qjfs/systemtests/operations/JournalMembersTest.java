@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.qjfs.harness.Commands;
 import io.qjfs.harness.LocalCluster;
 import io.qjfs.harness.Polling;
+import io.qjfs.systemtests.ProgressTimeout;
 import io.qjfs.systemtests.TestClusters;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -13,11 +14,10 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Follows the runbook from three journal servers to five, and to three others, under load. */
-@Timeout(600)
+@ProgressTimeout(seconds = 600)
 class JournalMembersTest {
   @TempDir private Path directory;
   private LocalCluster cluster;

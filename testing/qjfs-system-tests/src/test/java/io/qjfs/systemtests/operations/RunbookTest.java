@@ -13,6 +13,7 @@ import io.qjfs.harness.Commands;
 import io.qjfs.harness.LocalCluster;
 import io.qjfs.harness.Polling;
 import io.qjfs.journal.runtime.JournalServerRuntime;
+import io.qjfs.systemtests.ProgressTimeout;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -25,12 +26,11 @@ import org.apache.hadoop.fs.FileSystem;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
 /** The procedures of docs/manual/runbook.md. No client call may fail during planned maintenance. */
-@Timeout(600)
+@ProgressTimeout(seconds = 600)
 class RunbookTest {
   private static final org.apache.hadoop.fs.Path SAVED_PATH =
       new org.apache.hadoop.fs.Path("/saved");

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.qjfs.common.admin.Json;
 import io.qjfs.harness.LocalCluster;
+import io.qjfs.systemtests.ProgressTimeout;
 import io.qjfs.systemtests.TestClusters;
 import io.qjfs.systemtests.clients.KerberosRealm;
 import java.nio.file.Files;
@@ -15,11 +16,10 @@ import java.util.stream.Stream;
 import org.apache.hadoop.fs.FileSystem;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** A backup of a cluster with Kerberos and an Apache DataNode. */
-@Timeout(400)
+@ProgressTimeout(seconds = 400)
 class SecureBackupTest {
   private static final org.apache.hadoop.fs.Path FILE = new org.apache.hadoop.fs.Path("/file");
 
