@@ -78,3 +78,38 @@ By a model that wrote none of them.
 | `RpcServerTest`, `ClientRedirectionTest` | Five tests went with the code that they tested, which is now in `experiments/`. |
 | `AuditDurabilityTest` on one journal server | **Weaker**, and restored to three: with one, a takeover never chooses between logs of different lengths. |
 | The other classes on one journal server | As strict for their subjects. None names or faults a journal server. |
+
+## Changes for snapshots, erasure coding and the release
+
+By a model that wrote none of them, from the diffs. No test was run for these verdicts.
+
+| Test | Verdict |
+|---|---|
+| `DifferentialTest` | **Weaker in one point, and restored:** it compared only whether a block has a location, so a repeated location passed. The seeds and operations are unchanged, and a deferred difference still fails its seed. The ignored `getQuotaUsage` of trees was never compared before. |
+| `FileContentFaultTest` now always takes snapshots | The same assertions on a mixed workload. Only files newer than the last snapshot still free their blocks or are truncated in place. Accepted, because a second run would take minutes. |
+| `ContentRecorder` | Stricter: a missing file and any failed final read are violations, and files whose write failed stay checked. Weaker only in that it excuses, and counts, an unchecked exception of a read that overlaps a removal, also for replicated files. |
+| `FaultTestCommandTest`, `ReloadTest`, `ClientLimitsTest`, `RestartPointModelTest` | Stricter: cases were added, and every earlier assertion and limit remains. |
+| `TakeoverHistoryTest`, `StandbyWarmUpTest` | Unchanged since their deletion in the merge. `FailoverHistoryTest` and `ScratchClusterTest` succeed them. |
+| The simulation counts one more client in flight | Right: the striped writer is that client. At feature level 0, where it does not run, the bound is one change too lenient. |
+| `ReplyChecker` subtracts what snapshots keep | As strict without snapshots. With them it checks the live totals, but not the subtracted fields. |
+| `ReplayChecker`, `ImageLayoutTest`, `DocumentationTest`, `JournalMembersTest`, `PipelineFixture` | As strict. |
+| `SnapshotMethodsTest.readAddsNoImage` | The behavior changed on purpose. Its assertions remain for the case without memory, and both cases now check the snapshot's time. |
+| `SnapshotModelTest` | As strict: 8% of the steps became reads, and 150 more steps keep the number of random calls. |
+| `RetainedMemoryTest.memoryThatMayBeWrongIsDiscarded` | Stricter: the first answer must be right. A rebuild after a digest mismatch remains in `DigestMismatchTest`, but no longer starts from retained memory. |
+| `LongFailureTest`, 4,000 reports | As strict: every node must report, and repeated reports now fail. Only the minimum rate is gone. |
+| `Workload.waitForChanges`, `GrayFailureTest`, `SelfHealingTest`, `HdfsRegressionTest` | The same conditions, with a timeout from the last progress. A purge or checkpoint that never comes still fails, after 20,000 changes. A cluster that serves very slowly now passes; the benchmarks measure that. |
+| `ReleasedDataTest`, `ReleasedBackupTest`, `ReleasedDataNodesTest` | As strict for the earlier releases. A backup of 0.4.0 must have no token; its retry outcomes are not compared. |
+| Four regenerated mutation patches | Each still breaks the rule that it names. |
+
+| Benchmark definition | Verdict |
+|---|---|
+| `recoveryMs` counts earlier calls from the end of the load | Right: their wait during the overload is no recovery time. But the figure is the longest wait, not the time until normal service. Calls that took 1.5 s throughout the phase would give 1,500 ms, so it shows "normal within 2 s" only approximately. |
+| `establishedNormalServiceMs` | **Narrower than the target**, which covers every client. It omits only calls that were due before their client's first reply, as described. It must stand beside `normalServiceMs`, never in its place. |
+| Simulated nodes throttle their attempts to reach a dead server | A lighter load on the benchmark's machine than real DataNodes cause. A returning server gets its first attempt up to 10 ms later, and then all of them. |
+
+### Dependence on the machine's speed
+
+One system test asserts on elapsed time: `ClientRetryTest` allows a minute for a timeout of about a second, to tell it from Hadoop's two minutes.
+In one CI run on a host that lost 40% of its CPU time, seven tests took 34% to 62% of their `@Timeout`; `RunbookTest` took 370 of 600 s.
+They now have `@ProgressTimeout` with the same number, which runs from the last finished command or wait. The other tests stayed below a third.
+The durations of single waits were not measured.
