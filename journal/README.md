@@ -154,6 +154,7 @@ describe the current product, and [experiments/](../experiments/README.md) holds
 - [The figures of release 0.2.0](figures-0.2.0.md)
 - [The aged site at full size, before tuning](aged-site-baseline.md), superseded in part by [full-size-tuning](full-size-tuning.md)
 - [First faults of the aged site on separate machines](separate-machines.md)
+- [The main job of release 0.4.0 on separate machines](separate-machines-0.4.0.md)
 - [The aged site on 32 cores, after the first tuning](full-size-tuning.md)
 
 ## Merging two lines of development
