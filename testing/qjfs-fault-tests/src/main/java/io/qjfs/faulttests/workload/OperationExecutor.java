@@ -12,6 +12,8 @@ import java.util.EnumSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.apache.hadoop.crypto.CryptoProtocolVersion;
 import org.apache.hadoop.fs.ContentSummary;
 import org.apache.hadoop.fs.CreateFlag;
@@ -38,6 +40,9 @@ final class OperationExecutor {
   private static final Logger LOG = LoggerFactory.getLogger(OperationExecutor.class);
   private static final short REPLICATION = 3;
   private static final int RECENT_BLOCK_COUNT = 128;
+
+  /** Apache's Router passes an unchecked exception of the server on inside a RemoteException. */
+  private static final Pattern ROUTER_WRAPPER = Pattern.compile("\\S+RemoteException\\((\\S+)\\)");
 
   private final WorkloadContext context;
   private final String leaseHolder;
@@ -73,9 +78,10 @@ final class OperationExecutor {
   }
 
   private Result convertException(Operation operation, RemoteException exception) {
-    String className = exception.getClassName();
-    String name = className.substring(className.lastIndexOf('.') + 1);
     String message = String.valueOf(exception.getMessage());
+    Matcher wrapper = ROUTER_WRAPPER.matcher(message);
+    String className = wrapper.lookingAt() ? wrapper.group(1) : exception.getClassName();
+    String name = className.substring(className.lastIndexOf('.') + 1);
     if (message.startsWith("Outcome unknown")) {
       context.statistics.expiredRepeats.increment();
       return Result.UNKNOWN;
