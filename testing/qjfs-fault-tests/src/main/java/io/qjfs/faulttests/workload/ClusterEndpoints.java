@@ -40,10 +40,11 @@ public record ClusterEndpoints(
 
   /** Returns a copy whose stock clients read from standbys. */
   public ClusterEndpoints enableStandbyReads() {
-    return new ClusterEndpoints(
-        StockClients.enableStandbyReads(new Configuration(clientConfiguration)),
-        superuser,
-        simulatorAddresses);
+    Configuration configuration =
+        StockClients.enableStandbyReads(new Configuration(clientConfiguration));
+    // Hadoop's provider uses only the active for this period after one redirected read.
+    configuration.set("dfs.client.failover.observer.probe.retry.period", "0ms");
+    return new ClusterEndpoints(configuration, superuser, simulatorAddresses);
   }
 
   /** Returns the client addresses of the namespace servers, by server ID. */
