@@ -55,8 +55,6 @@ public final class NamespaceWorkload implements Workload {
   /** False makes every server start from its checkpoint. */
   boolean allowsCopies = true;
 
-  double copyProbability = COPY_PROBABILITY;
-
   private final long maxCallIntervalNanos;
   private final Map<NamespaceNode, PipelineServer> servers = new HashMap<>();
   private final Map<String, SimulatedStorageNode> storageNodes = new TreeMap<>();
@@ -203,7 +201,7 @@ public final class NamespaceWorkload implements Workload {
             .filter(other -> Objects.requireNonNull(servers.get(other)).isCopySource())
             .sorted(Comparator.comparing(NamespaceNode::getId))
             .toList();
-    if (sources.isEmpty() || !allowsCopies || !environment.drawBoolean(copyProbability)) {
+    if (sources.isEmpty() || !allowsCopies || !environment.drawBoolean(COPY_PROBABILITY)) {
       startServer(node, process, null);
     } else {
       copyServer(environment.drawElement(sources), node, process);

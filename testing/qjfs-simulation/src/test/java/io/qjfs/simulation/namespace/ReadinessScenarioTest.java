@@ -8,6 +8,7 @@ import static io.qjfs.simulation.fault.FaultInjector.CLIENT_HOSTS;
 import static io.qjfs.simulation.fault.FaultInjector.STORAGE_HOSTS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.qjfs.blocks.copy.IndexPin;
 import io.qjfs.journal.JournalOptions;
 import io.qjfs.server.failover.Readiness;
 import io.qjfs.simulation.cluster.ClusterSettings;
@@ -86,29 +87,21 @@ class ReadinessScenarioTest {
     runUntil(() -> isReady(standby));
   }
 
-  /** No server counts the node, so only the copy shows that its locations are missing. */
+  /** The node counts of the servers are equal, so only the omission makes the standby unready. */
   @Test
-  void copiedStandbyWaitsForALateNodeUntilItsTimeout() {
+  void standbyIsNotReadyUntilAnOmittedNodeHasTimedOut() {
     workload.stopStorageFaults();
     environment.runFor(10 * SECOND);
-    runUntil(() -> isReady(standby) && isReady(lastStandby));
-    List.of(active, standby, lastStandby)
-        .forEach(server -> disconnect(server, STORAGE_HOSTS.subList(0, 1), 60 * SECOND));
-    // The node is now late, but not stale.
-    environment.runFor(1500 * MILLISECOND);
-    workload.copyProbability = 1;
+    runUntil(() -> isReady(standby));
+    IndexPin.Source index = workload.findServer(standby).getBlocks().getCopies().source();
 
-    standby.kill();
-    standby.start();
+    // As after a copy that has omitted all nodes, of which all but one have reported since.
+    index.registry().findOrAddNode(1);
+    index.registry().getNodes().forEach(index.coverage().getOmittedNodes()::addNode);
+    environment.runFor(300 * MILLISECOND);
 
-    List<Readiness> samples = new ArrayList<>();
-    for (int elapsedMillis = 0; elapsedMillis < 10_000 && !isReady(standby); elapsedMillis += 5) {
-      environment.runFor(5 * MILLISECOND);
-      if (workload.findServer(standby) != null) {
-        samples.add(getReadiness(standby));
-      }
-    }
-    assertThat(samples).endsWith(new Readiness.AwaitingOmittedNodes(1), new Readiness.Ready());
+    assertThat(getReadiness(standby)).isEqualTo(new Readiness.AwaitingOmittedNodes(1));
+    runUntil(() -> isReady(standby));
   }
 
   @Test
