@@ -169,6 +169,31 @@ class IndexCopyModelTest {
     assertThatThrownBy(() -> finishRecount(restart)).hasMessageContaining("differs");
   }
 
+  /** Unadopted rows may still have the node's old entries, which no counter includes. */
+  @Test
+  void nodeThatHasReportedDuringTheRecountIsOmittedAgain() throws IOException {
+    // Only a complete block: the entries of open ones would make the estimate differ from 0.
+    source.joinNodes(nodes);
+    long blockId = allocateBlockId();
+    source.addCompleteBlock(blockId, nodes.size());
+    blocks.add(
+        new Block(blockId, INITIAL_GENERATION_STAMP, TestNode.BLOCK_LENGTH, nodes.size(), false));
+    nodes.forEach(node -> source.sendIncrementalReport(node, node.storeReplica(blockId)));
+    TestNode omitted = restartAtPoint(0, true).reportingNode();
+    nodes.forEach(node -> source.sendHeartbeat(node, false));
+    source.joinNodes(List.of(omitted));
+    StorageNode reported = Objects.requireNonNull(source.registry.findNode(omitted.key));
+    assertThat(reported.getReports().findReportedProcess()).isNotNull();
+    assertThat(reported.getOmittedReplicaCount()).isZero();
+
+    restartAtPoint(0, false);
+
+    assertThat(source.registry.getNodes())
+        .filteredOn(node -> !node.isLive())
+        .extracting(StorageNode::getKey)
+        .containsExactly(omitted.key);
+  }
+
   /** A decommissioning asks every node for such a report. */
   @Test
   void restartKeepsTheNodesWhoseReportIsRequiredOnlyAsProof() throws IOException {
