@@ -121,3 +121,13 @@ workloads that send as fast as they can, and about 600 server starts take over a
 
 Runs on 32 cores shared with other work took 899 s before both features, 1,144 s with the block groups, and 1,385 s with both, at load averages of 70 to 180. During a fourth, the host took
 37 to 54% of the CPU time in two samples. No run had a quiet machine. `qjfs-blocks` alone took 506 s in the third, on the quarter of the cores that the module tests have.
+
+## On a third of the CPU
+
+One run had 7 to 13 of its 24 cores, because the host took 30 to 40% and other work ran beside it. Five of 273 system tests failed.
+
+| Failure | Cause | Change |
+|---|---|---|
+| `SecondKillTest` | [A product bug](bugs/copy-source-timeout.md) | Fixed |
+| `GrayFailureTest`, `HdfsRegressionTest`, `SelfHealingTest` | Their workloads made 12 to 22 changes per second, and they waited 120 s for thousands. | The timeout runs from the last progress. |
+| `FaultScenariosTest`: a `close` failed | Its cluster had 2 cores for an open-loop load, and calls took up to 19 s. | None: the load is the test's subject. Seven classes run at once instead of nine. |

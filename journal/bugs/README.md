@@ -67,6 +67,7 @@ the verdicts on the bugs that were known at commit 988b1ed.
 - [A resumed server was ready too early](ready-after-pause.md)
 - [Servers that had just given up the role counted as ready](slow-standby-ready.md)
 - [A restarted server answered without one holder](omitted-holders.md)
+- [A starting server missed a busy peer, and loaded a checkpoint](copy-source-timeout.md)
 - [A standby without storage nodes took over before a ready one](unready-standby-takeover.md)
 - [The warm-up wrote false lines to the server's log](warm-up-log.md)
 - [The warm-up failed with "Address already in use"](warm-up-port-taken.md)

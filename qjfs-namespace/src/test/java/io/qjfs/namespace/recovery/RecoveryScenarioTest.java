@@ -131,6 +131,16 @@ class RecoveryScenarioTest extends ModelScenario {
   }
 
   @Test
+  void ignoresRunningHolderBelowJournaledLength() throws Exception {
+    ModelFile file = createSyncedFile(3);
+    file.pipeline.get(2).shortenReplica(file.blockId, 50);
+
+    file.recoverLease();
+
+    assertClosesWithin(10, file, SYNCED_LENGTH);
+  }
+
+  @Test
   void ignoresLengthFromDelayedFsyncOfPreviousBlock() throws Exception {
     ModelFile file = createSyncedFile(3);
     file.journalLength(1 << 20);
