@@ -37,11 +37,8 @@ final class ForwardingPolicy {
   private static final long THROTTLE_DURATION_NANOS = SECONDS.toNanos(1);
   private static final long THROTTLED_INTERVAL_NANOS = MILLISECONDS.toNanos(20);
 
-  // A client's retries are forwarded for a second in each minute. Otherwise no call of a client
-  // that
-  // cannot reach the active would return, and an overload would feed itself.
+  /** For one client's retries in one epoch. Otherwise an overload would feed itself. */
   private static final long RETRY_WINDOW_NANOS = SECONDS.toNanos(1);
-  private static final long RETRY_WINDOW_INTERVAL_NANOS = MINUTES.toNanos(1);
 
   private record Period(long epoch, long endNanos) {}
 
@@ -57,6 +54,8 @@ final class ForwardingPolicy {
   /** Whether this standby may lack recent edits, such as the cancellation of a token. */
   private volatile boolean isStale;
 
+  private volatile boolean isEpochRecent;
+
   /** Whether every server can read a caller context in a forwarded call. */
   private volatile boolean includesContexts;
 
@@ -71,6 +70,10 @@ final class ForwardingPolicy {
   /** Returns the part of the caller that the active can read. */
   Caller getForwardedCaller(RpcCall call) {
     return includesContexts ? call.getCaller() : call.getCaller().withContext(null);
+  }
+
+  void setEpochRecent(boolean newIsEpochRecent) {
+    isEpochRecent = newIsEpochRecent;
   }
 
   void setStale(boolean newIsStale) {
@@ -115,11 +118,11 @@ final class ForwardingPolicy {
   /** Returns whether to forward a retried call that would otherwise be rejected. */
   boolean admitRetry(RpcCall call, long epoch, long nowNanos) {
     // With two servers, a rejection sends the client to the active.
-    if (serverCount <= 2 || isStale) {
+    if (serverCount <= 2 || isStale || !isEpochRecent) {
       return false;
     }
     long ageNanos = retryWindows.getClientAge(call, epoch, nowNanos);
-    if (ageNanos == RecentCalls.ABSENT || ageNanos >= RETRY_WINDOW_INTERVAL_NANOS) {
+    if (ageNanos == RecentCalls.ABSENT) {
       retryWindows.addClient(call, epoch, nowNanos);
       return true;
     }

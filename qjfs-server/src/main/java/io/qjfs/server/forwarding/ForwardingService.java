@@ -30,6 +30,12 @@ public final class ForwardingService {
    */
   private static final int RETRY_UPDATE_COUNT = 6;
 
+  /**
+   * Updates after which retries are rejected again: 5 s, which covers two of Hadoop's backoffs. A
+   * client that cannot reach the active needs a rejection to be recognized.
+   */
+  private static final int RETRY_END_UPDATE_COUNT = 100;
+
   private record Loop(TaskScheduler eventLoop, RpcHandler handler, LoopForwarder forwarder) {}
 
   private final String localId;
@@ -109,6 +115,7 @@ public final class ForwardingService {
     if (newHolder != null && ++holderUpdateCount == RETRY_UPDATE_COUNT) {
       submitHolder(newHolder);
     }
+    policy.setEpochRecent(holderUpdateCount < RETRY_END_UPDATE_COUNT);
     if (holderUpdateCount == STABLE_UPDATE_COUNT) {
       loops.forEach(loop -> loop.forwarder().submitStableHolder(newHolder));
     }

@@ -518,17 +518,19 @@ class ForwardingTest {
   }
 
   @Test
-  void standbyOfFiveForwardsAClientsRetriesForOneSecondInEachMinuteAndEpoch() {
-    reportStableHolder(standbyOfFive, 1);
-    for (int round = 1; round <= 3; round++) {
+  void standbyOfFiveForwardsAClientsRetriesForOneSecondEarlyInEachEpoch() {
+    for (int epoch = 1; epoch <= 2; epoch++) {
+      reportStableHolder(standbyOfFive, epoch);
       sendRetryToStandbyOfFive();
       sendRetryToStandbyOfFive();
       advanceStandbyOfFive(1000);
       assertRejected(sendRetryToStandbyOfFive());
-      assertThat(active.forwarding.getReceivedCallCount()).isEqualTo(2L * round);
-      advanceStandbyOfFive(round == 1 ? 60_000 : 0);
-      reportStableHolder(standbyOfFive, round);
+      assertThat(active.forwarding.getReceivedCallCount()).isEqualTo(2L * epoch);
     }
+    for (int update = 0; update < 100; update++) {
+      reportHolder(standbyOfFive, "peer", 3, new Readiness.Ready());
+    }
+    assertRejected(sendRetryToStandbyOfFive());
   }
 
   private FakeCall sendRetryToStandbyOfFive() {
