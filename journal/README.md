@@ -46,6 +46,7 @@ describe the current product, and [experiments/](../experiments/README.md) holds
 - [Reports of the aged site](sorted-reports.md), superseded in part by [report-pacing](report-pacing.md)
 - [Pacing a report storm, and the lagging standby](report-pacing.md), superseded in part by [report-storm](report-storm.md)
 - [What clients wait for in a report storm](report-storm.md)
+- [Reports on a saturated machine](yield-starvation.md)
 - [The index scan after a large loss](parallel-scan.md)
 - [Locks of the low-priority report threads](report-locks.md)
 - [Calls that wait for a replica report](replica-waits.md)
@@ -101,6 +102,7 @@ describe the current product, and [experiments/](../experiments/README.md) holds
 - [Pacing incremental reports](incremental-report-pacing.md)
 - [Reads from standbys](standby-reads.md)
 - [Scaling out: standbys and nameservices](scaling-out.md)
+- [Clients that back off between standbys](forwarded-retries.md)
 - [Overload](overload.md)
 - [Feedback loops of an overload](overload-feedback.md), superseded in part by [overload-timeouts](overload-timeouts.md)
 - [Timeouts in an overload](overload-timeouts.md)

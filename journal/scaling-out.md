@@ -52,7 +52,7 @@ The price is that those readers may now probe the failed server, as every writer
 
 **Clients with Hadoop's default settings waited 8 to 10 s in all twelve kills,** with or without readers. By reading, a standby that is not the successor holds a retried
 call for 50 ms and rejects it, and Hadoop then sleeps for about 1, 2 and 4 s. With three servers that should be about 1 s. Forwarding every retried call in the
-first seconds of an epoch would avoid the sleeps. It was not built: under overload such calls feed the [loop](overload-feedback.md) that was just removed, and they
+first seconds of an epoch would avoid the sleeps. It was [built later](forwarded-retries.md), with two bounds: under overload such calls feed the [loop](overload-feedback.md) that was just removed, and they
 would count toward a handover.
 
 ## 3. Nameservices
