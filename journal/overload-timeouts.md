@@ -137,3 +137,14 @@ With 500, the whole scenario served 50% instead of 25%, and 50% through a freeze
 
 **It was [not shipped](../experiments/accept-throttle/README.md).** About 7,000 clients are outside, so their mean wait rises from 3.5 to 14 s, also for lease renewals. A client with Hadoop's defaults sends few
 connection requests and makes 15 attempts; by calculation, a third of its calls would then fail, instead of 2%. So on one CPU the served fraction conflicts with the promise that an overload only delays calls.
+
+## One CPU through a kill: not solved
+
+`overload-unpipelined-kill --scale 0.0002 --load 0.01 --connections 2000 --active-cores 1` ran once, on five cores of a host that stole a third of the machine's CPU time. The active got 0.37 cores, and saturated at 1,712 operations/s.
+
+| Served fraction | Light users' p99; their stall | Slowest renewal | Recovery | Wrong answers; failed calls |
+|---|---|---|---|---|
+| 8% | 8.0 s; 1.7 s | 0.8 s | 40 s | 0; 0 |
+
+The role changed in 46 ms. Afterwards the heavy clients made 227,000 retries, 116,000 of them after a timeout, for about 100 operations/s. That is the case above: 2,000 clients exceed what this CPU can keep from timing out.
+The driver itself was up to 7.8 s late, so the run bounds neither the served fraction nor the recovery. The run with a freeze did not finish.
