@@ -51,3 +51,7 @@ Neither the decoder nor the simulator was made cheaper.
 
 With all of these changes, as the first scenario of a cluster at scale 1 on a quiet host, one storm took 80 s. The read p99 was 24 ms and the slowest call
 547 ms, against 81 s, 1,868 ms and 7,046 ms before. So the clients gained, and the duration did not.
+
+**The pace sets that duration** (calculated). 3.3 billion replicas in 80 s are 41 million per second, which the pace admits for 4.1 spare cores; the storms above left 4 to 5 idle. Twelve report threads
+would allow 13 s. Without the pace, the first table has 69 s, so the machine's CPU time is the next limit, and 30 s needs less than half of the cost per replica.
+The [adaptive yield](yield-starvation.md) was not measured at this size. It does not change that cost.
