@@ -38,7 +38,7 @@ public interface JournalClient {
 
   /**
    * Requests a confirm round that is sent after this call. Request sequences increase; one round
-   * serves all waiting request sequences. Ignored unless this client is active in {@code epoch}.
+   * serves all waiting requests. Ignored unless this client is active in {@code epoch}.
    */
   void confirm(long epoch, long requestSequence);
 

@@ -22,15 +22,11 @@ public interface JournalListener {
   /** Batches through {@code txid} are synced on a majority. */
   void onCommit(long epoch, long txid);
 
-  /**
-   * A majority has confirmed {@code epoch} for every request sequence through {@code
-   * requestSequence}.
-   */
+  /** A majority has confirmed {@code epoch} for every request through {@code requestSequence}. */
   void onConfirm(long epoch, long requestSequence);
 
   /**
-   * Answers the open {@link JournalClient#confirmStandby} request sequences through {@code
-   * requestSequence}.
+   * Answers the open {@link JournalClient#confirmStandby} requests through {@code requestSequence}.
    *
    * @param isCurrent false if this server lags, reaches no majority of voters, or does not tail
    */

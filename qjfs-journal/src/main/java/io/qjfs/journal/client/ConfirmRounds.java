@@ -5,8 +5,8 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 
 /**
- * Numbers confirm rounds and maps them to request sequences. A request sequence is served only by a
- * round that starts after it was requested. Requests that arrive during a round share the next one.
+ * Numbers confirm rounds and maps them to request sequences. A request is served only by a round
+ * that starts after it arrived. Requests that arrive during a round share the next one.
  */
 final class ConfirmRounds {
   static final long NO_SEQUENCE = Long.MIN_VALUE;

@@ -10,8 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Confirms that a standby's state is current. A round asks for the journal servers' log ends: every
- * commit before it is within the best one of a majority of voters. Waiting request sequences share
- * a round.
+ * commit before it is within the best one of a majority of voters. Waiting requests share a round.
  */
 final class StandbyRounds {
   private record Round(long requestSequence, long probeId, long startNanos) {}

@@ -16,7 +16,7 @@ import java.util.function.Predicate;
 
 /**
  * Hands over when a standby has been clearly better than this active for long enough. It compares
- * only what the servers coverage, because load would follow the role. Confined to the journal
+ * only what the servers can reach, because load would follow the role. Confined to the journal
  * executor.
  */
 public final class HandoverPolicy {

@@ -9,7 +9,10 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** Formats phases as a compact Markdown table, whose columns docs/testing/benchmarks.md defines. */
+/**
+ * Formats phases as a compact Markdown table, whose columns docs/testing/benchmark-output.md
+ * defines.
+ */
 final class PhaseTable {
   private static final int MAXIMUM_NAME_LENGTH = 16;
 

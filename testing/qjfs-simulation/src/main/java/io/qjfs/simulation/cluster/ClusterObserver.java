@@ -31,9 +31,7 @@ public interface ClusterObserver {
   /** A standby has asked whether its state is current. */
   default void onStandbyRequest(NamespaceNode reader, long requestSequence) {}
 
-  /**
-   * A journal client has answered the standby request sequences through {@code requestSequence}.
-   */
+  /** A journal client has answered the standby requests through {@code requestSequence}. */
   default void onStandbyConfirm(NamespaceNode reader, long requestSequence, boolean isCurrent) {}
 
   /** A writer has reported a confirm round. */
