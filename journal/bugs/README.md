@@ -106,6 +106,7 @@ the verdicts on the bugs that were known at commit 988b1ed.
 
 ## Replicas and storage nodes
 
+- [A repeated reconstruction left a group without redundancy](duplicate-transfer.md)
 - [An append used replicas whose deletion was pending](append-to-replica-under-deletion.md)
 - [A DataNode with an empty disk held all reads](empty-disk-stalls-reads.md)
 - [A new active deleted a repaired replica](repaired-replica-deleted.md)

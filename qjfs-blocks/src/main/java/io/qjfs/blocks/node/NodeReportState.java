@@ -24,7 +24,6 @@ public final class NodeReportState {
   /** Whether the current report finds every omitted replica. */
   private boolean isExact;
 
-  private int registrationCount;
   private long leaseId;
   private long leaseEpoch = StorageNode.NO_EPOCH;
   private volatile NodeProcess process = new NodeProcess(null);
@@ -206,10 +205,6 @@ public final class NodeReportState {
     requireReport();
   }
 
-  public synchronized int getRegistrationCount() {
-    return registrationCount;
-  }
-
   private void recordClientId(UUID clientId) {
     if (!clientId.equals(registeredClientId)) {
       registeredClientId = clientId;
@@ -224,7 +219,6 @@ public final class NodeReportState {
     isCopyUsable &= isReportRequired;
     confirmCopiedProcess(clientId);
     recordClientId(clientId);
-    registrationCount++;
     revokeVerification();
     isRegistrationCopied = false;
     hasReported = false;

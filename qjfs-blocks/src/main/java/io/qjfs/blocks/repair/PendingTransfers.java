@@ -3,6 +3,7 @@ package io.qjfs.blocks.repair;
 import io.qjfs.blocks.config.ServiceClock;
 import io.qjfs.blocks.format.BlockRecord;
 import io.qjfs.blocks.index.BlockIndex;
+import io.qjfs.blocks.node.NodeProcess;
 import io.qjfs.blocks.node.StorageNode;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -25,14 +26,17 @@ final class PendingTransfers {
   /** The slowest running transfer that is not repeated: about 1 MB/s. */
   private static final long MIN_BYTES_PER_MILLI = 1024;
 
-  /** A node between two registrations. A restart ends its transfers. */
-  private record Registration(StorageNode node, int registrationCount) {
-    Registration(StorageNode node) {
-      this(node, node.getReports().getRegistrationCount());
+  /**
+   * A restart ends a node's transfers, but a new registration does not. Two concurrent copies to
+   * one DataNode can leave a temporary file there, which makes every later copy fail.
+   */
+  private record Participant(StorageNode node, NodeProcess process) {
+    Participant(StorageNode node) {
+      this(node, node.getReports().getProcess());
     }
 
     boolean isRunning() {
-      return node.isResponsive() && node.getReports().getRegistrationCount() == registrationCount;
+      return node.isResponsive() && node.getReports().getProcess().equals(process);
     }
   }
 
@@ -41,16 +45,16 @@ final class PendingTransfers {
    * computes the block from others.
    */
   private record Transfer(
-      Registration source,
+      Participant source,
       boolean isReconstruction,
-      List<Registration> relays,
-      Registration target,
+      List<Participant> relays,
+      Participant target,
       long generationStamp,
       long deadlineMillis) {
     boolean maySucceed(BlockRecord block) {
       return generationStamp == block.generationStamp
           && source.isRunning()
-          && relays.stream().allMatch(Registration::isRunning)
+          && relays.stream().allMatch(Participant::isRunning)
           && target.isRunning()
           && (isReconstruction || block.selectCopySources().contains(source.node()));
     }
@@ -71,13 +75,13 @@ final class PendingTransfers {
   }
 
   synchronized void addTransfers(BlockRecord block, StorageNode source, List<StorageNode> targets) {
-    List<Registration> pipeline = targets.stream().map(Registration::new).toList();
+    List<Participant> pipeline = targets.stream().map(Participant::new).toList();
     List<Transfer> transfers =
         transfersByBlock.computeIfAbsent(block.blockId, _ -> new ArrayList<>(pipeline.size()));
     for (int position = 0; position < pipeline.size(); position++) {
       transfers.add(
           new Transfer(
-              new Registration(source),
+              new Participant(source),
               block.countReplicas(block::isReadable) == 0 && block.isInternalBlock(),
               pipeline.subList(0, position),
               pipeline.get(position),

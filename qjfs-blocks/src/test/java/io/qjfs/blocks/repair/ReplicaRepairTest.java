@@ -153,9 +153,18 @@ class ReplicaRepairTest {
   @Test
   void copiesAgainAtOnceIfTargetHasRestarted() {
     dropTransferToOnlySpareNode(2);
+    server.clientIdLow++;
     server.joinNodes(List.of(nodes.getLast()));
     runNodes(nodes, 15);
     assertThat(findHolders()).hasSize(2);
+  }
+
+  @Test
+  void awaitsATransferWhoseNodesRegisterAgainWithoutARestart() {
+    dropTransferToOnlySpareNode(2);
+    server.joinNodes(nodes);
+    runNodes(nodes, 15);
+    assertThat(findHolders()).hasSize(1);
   }
 
   @Test
