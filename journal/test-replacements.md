@@ -100,6 +100,12 @@ By a model that wrote none of them, from the diffs. No test was run for these ve
 | `Workload.waitForChanges`, `GrayFailureTest`, `SelfHealingTest`, `HdfsRegressionTest` | The same conditions, with a timeout from the last progress. A purge or checkpoint that never comes still fails, after 20,000 changes. A cluster that serves very slowly now passes; the benchmarks measure that. |
 | `ReleasedDataTest`, `ReleasedBackupTest`, `ReleasedDataNodesTest` | As strict for the earlier releases. A backup of 0.4.0 must have no token; its retry outcomes are not compared. |
 | Four regenerated mutation patches | Each still breaks the rule that it names. |
+| `ReadinessScenarioTest`, omitted nodes | The same two states are required, but the test now marks the nodes itself. **Narrower:** `IndexCopyTest` covers the marking, and this test no longer leads from a copy to the readiness. |
+| `ForwardingTest`, retries with five servers | As strict. The renewal after a minute went with that behavior, and a retry late in an epoch must now be rejected. |
+| `ReplicaRepairTest.copiesAgainAtOnceIfTargetHasRestarted` | Stricter: the restart now has a new client ID, as a real one has, and a new test covers a registration without a restart. |
+| The history checker unwraps the exceptions of Apache's Router | The inner class must still be the expected one. Slightly weaker without a Router, where a wrongly wrapped exception would now pass. `DifferentialTest` compares the outer class. |
+| Audit scenario `client-paths` | Stricter: the active must answer no read, instead of the standby more than 200. It now polls `getFileInfo`, not block locations. |
+| Audit scenario `balancing` | The balancer is ended after 120 s, so its own termination is not checked. A move is still required. |
 
 | Benchmark definition | Verdict |
 |---|---|
