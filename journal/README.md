@@ -152,6 +152,8 @@ describe the current product, and [experiments/](../experiments/README.md) holds
 - [Where the time of the main job goes](where-the-time-goes.md)
 - [The phases of a failover, and the benchmark's disk](benchmark-phases.md)
 - [The baseline](baseline.md)
+- [Figures from the development of 0.4.0](figures-before-0.4.0.md)
+- [Latency of each method, beside HDFS](method-latency.md)
 - [Earlier figures](earlier-figures.md), superseded in part by [figures-0.2.0](figures-0.2.0.md)
 - [The figures of release 0.2.0](figures-0.2.0.md)
 - [The aged site at full size, before tuning](aged-site-baseline.md), superseded in part by [full-size-tuning](full-size-tuning.md)

@@ -138,7 +138,7 @@ SCALE=0.01 LOAD=0.1 HDFS_HEAP=4g SCENARIOS=throughput testing/peer/compare resul
 
 **On these busy hosts, qjfs held no rate in six searches of nine**: its p99 exceeded 10 ms even at low rates. The probable
 cause is stolen CPU time, which its polling may increase; that was not isolated. On a quiet host it held the
-[full-size rates](../docs/performance.md#the-whole-site) above. A saturation rate is the best of several probes of about 1 s. Whether the driver
+[full-size rates](#the-whole-site) above. A saturation rate is the best of several probes of about 1 s. Whether the driver
 limits that of reads was not determined.
 
 ## Cores, journal servers and delays

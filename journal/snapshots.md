@@ -72,7 +72,7 @@ Until then such a block stayed unreadable, and made the active scan the namespac
 
 ## Measurements
 
-[Performance](../docs/performance.md#snapshots) has the tables. All ran beside other work, at a load average of 45 to 110 on 32 cores.
+[The figures](figures-before-0.4.0.md#snapshots) have the tables. All ran beside other work, at a load average of 45 to 110 on 32 cores.
 
 **A site without snapshots.** `StoreBenchmark 0.01 0.7` ran on the commits before and after the feature at the same time, on neighboring cores.
 

@@ -160,3 +160,27 @@ above, and the count: one node is in about 70 replies per second. If so, such a 
 
 It did not recur in one run with 30 snapshots and the striped site, where the successor also preceded its recount. There the return took 18 s with a slowest call of 4.9 s, the index pass
 43 to 57 s, and the last report came after 64 to 70 s. The standby used 3.7 cores instead of 1.4. Replay beside snapshots is [not compacted](snapshots.md); the two features were not measured apart.
+
+## The release candidate of 0.4.0
+
+Three kills in turn on one cluster of be1e8d74, at the same size and on the same kind of machine, with a quiet host. Cores are user and kernel time together, and the ranges are of the three kills.
+
+| Phase | Seconds | Read p50 / p99, ms | Slowest call, ms | Active: cores / waiting threads | Returning server: the same | Driver's cores | Idle cores |
+|---|---|---|---|---|---|---|---|
+| Before | 1.1 | 1.5-1.9 / 5.6-8.5 | 20; 28; 28 | 7.5-9.6 / 1.0-1.3 | | 4.9-5.8 | 7.6-12 |
+| Takeover | 0.6 | 2.9-6.1 / 60-69 | 110; 167; 128 | 9.5-11.8 / 3.3-5.7 | | 7.1-8.0 | 6.2-8.5 |
+| Without a standby | 4.6 | 1.3-2.0 / 4.7-7.8 | 24; 31; 24 | 10.3-12.2 / 0.8-1.9 | | 5.2-8.4 | 8-12 |
+| Process start | 3.0; 3.1; 3.1 | 3-5 / 17-26 | 57; 89; 59 | 9.4-10.2 / 3.6-4.9 | 5.3-5.6 / 2.9-3.3 | 4.7-7.2 | 6.1-6.9 |
+| Taking over the tables | 4.2; 3.6; 3.8 | 5.7-9 / 31-48 | 135; 154; 271 | 7.7-9.0 / 5.7-7.6 | 11-12 / 5.6-7.0 | 4.1-6.0 | 4.7-5.1 |
+| Replay, beside the warm-up | 2.8; 2.4; 3.2 | 11-20 / 64-141 | 337; 324; 596 | 7.0-8.4 / 7.1-11 | 11-13 / 12-14 | 3.9-5.3 | 4.4-4.7 |
+| Rest of the warm-up | 1.0; 2.0; 0.9 | 5-11 / 32-125 | 593; 216; 112 | 7.7-9.8 / 6.1-8.5 | 9-12 / 5.8-8.4 | 4.3-6.3 | 4.9-5.1 |
+| Warm, until the last report | 3.1; 3.8; 4.1 | 2-5.7 / 8-23 | 43; 83; 58 | 7.5-10.4 / 1.4-5 | 5.9-7.3 / 1.1-1.7 | 4.5-7.0 | 5.5-7.9 |
+
+- No process waits for the disk (at most 0.4 cores), and loopback carries 130 to 200 MB/s. The limit is CPU: during the replay, about 30 threads wait for a core.
+  The active gets fewer cores than it used just before, although 4 to 5 count as idle. Why those stay idle was not isolated.
+- Without the restart, the same new active has a p99 of 5 to 8 ms. So on one machine the return's stall mostly measures the sharing of that machine.
+- The half, 90% and last of the waiting clients were served 77-114, 124-182 and 168-234 ms after the kill. Detection, claim, recovery and replay took 11 to 25 ms.
+- Five variants of the warm-up, with one or two kills each on an experimental commit, gave return stalls of 251 to 1,465 ms and no clear order.
+- There is little slack. With 3 to 5 cores stolen by the host, the returns stalled calls for 8 and 33 s, and the servers were warm after 20 and 25 s.
+- After the first kill of `double-failure`, the restarted server knew its last storage node only after 31.8 s, and in `double-failure-early` the slowest call was retried for 31 s.
+  Both fit the wait for nodes that a restart omitted, which replaced the wrong locations of an earlier commit. The cause was not confirmed.
