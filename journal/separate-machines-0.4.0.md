@@ -26,7 +26,7 @@ testing/qjfs-bench/machines DIR bench failover-kill failover-freeze machine-loss
   --scenario-seconds machine-loss=14 --fault-times FILE --json
 ```
 
-A script on each machine applied the faults, within 12 ms of their scheduled times. A silent machine dropped all packets with nftables, for 15 s or, in a
+The driver had [a patch](../experiments/scheduled-faults/README.md) that lets scenarios wait for scheduled faults. A script on each machine applied the faults, within 12 ms of their scheduled times. A silent machine dropped all packets with nftables, for 15 s or, in a
 zone, 65 to 75 s. Its namespace server lost its processes, tmpfs and page cache, but no unsynced write. The zone's journal server lost those too, except in the last run.
 Checkpoints were 0.4 to 6.4 million edits old. Servers had the [throttle](#a-throttle-that-did-not-help) in the runs marked †.
 
@@ -150,5 +150,5 @@ The remedy has to be in the feedback: a client that does not reconnect for a slo
 ## Mistakes of the method
 
 - A freeze and a kill came while the driver was not waiting for them, so they have no figures. The freeze followed the third kill, whose 60 s call was already waiting.
-- Another zone loss at load 0.2 has no result, because we moved the role after the driver had looked for the active. It now does that just before the fault. That run had no wrong answer, failed call or storm, but its storage nodes returned late.
+- Another zone loss at load 0.2 has no result, because we moved the role after the driver had looked for the active. The patch now does that just before the fault. That run had no wrong answer, failed call or storm, but its storage nodes returned late.
 - Status showed three missing blocks at the end. They were in open files of a driver that we had terminated while it wrote them.
