@@ -73,7 +73,7 @@ Extrapolated: if a third of 1.1 billion blocks become 61 million groups, those t
 
 A site without groups has the same 13.51 bytes per block before and after (`BlockManagerBenchmark 20000000 400 1 AGED`). Its speed is not settled to 2%.
 In seven pairs of runs, with 4 to 20 million blocks at load averages of 90 to 200, a first report took 134 to 186 ns per replica before and 136 to 179 after,
-and a lookup 829 to 1,520 ns before and 808 to 1,569 after. Lookups were slower after the change in five of the seven pairs. Repeat this on a quiet machine.
+and a lookup 829 to 1,520 ns before and 808 to 1,569 after. Lookups were slower after the change in five of the seven pairs. [Counted in bytecodes](snapshots.md#a-site-without-either-feature), both take 4% more.
 
 The first fallback of the placement built an exact pool for each of the nine targets and scanned it for every suitability and rack limit. With all of 3,600
 nodes stale, 200,000 allocations did not finish in nine minutes. It now uses the cached pools until the last resort.

@@ -91,4 +91,44 @@ The next steps would be to add usage once per version instead of per edit, and t
 
 **A first diff** took 250 to 350 ms in the benchmark. An empty diff before it showed that this is the loading of the protocol's classes.
 
-Ten mutations (`testing/mutations/snapshot-*`) are caught by the model test, the recovery scenarios or the first 60 seeds of the simulation.
+Twelve mutations (`testing/mutations/snapshot-*`) are caught by the model test, the recovery scenarios or the first 60 seeds of the simulation.
+
+## A site without either feature
+
+The target is under 2%. Timing cannot show it here: three pairs of `MethodBenchmark`, each pair on one core at the same time, gave ratios of 1.03, 0.95 and 0.86.
+The machine has no instruction counters, so [the benchmarks counted bytecodes](../experiments/bytecode-counter/README.md) of the project's classes instead.
+Three rounds of the block benchmark agree within 0.2% on the rows below.
+
+| Bytecodes | Before | After | |
+|---|---|---|---|
+| `MethodBenchmark`, around the two commits of snapshots and of striped files: all 32 stages | 548,158 | 551,331 | +0.6% |
+| The sequencer's stages, as they run in a server | 86,243 | 86,872 | +0.7% |
+| The worst stage: a listing of 16 files | 75,912 | 77,142 | +1.6% |
+| `BlockManagerBenchmark 1000000 400 1 AGED`, around the commit of block groups: choosing targets | 8,440 | 8,470 | +0.4% |
+| Locating a block | 3,657 | 3,819 | +4.4% |
+| An incremental report | 8,124 | 8,540 | +5.1% |
+| A replica of a full report (one round) | 1,357 | 1,411 | +3.9% |
+
+The allocated bytes of the 32 stages and the index's bytes per block are equal. So the namespace meets the target, and the block index by itself misses it: every
+path tests for an internal ID or a group's record. Its share is small, though. A `getBlockLocations` of three blocks gains about 650 of 37,000 bytecodes (calculated), and system calls
+alone take 49 of an operation's 115 µs. A report storm is the case that could show the 4%.
+
+## The return of a server
+
+With 30 snapshots, a restarted server took 18 s instead of 11, and the slowest call 4.9 s instead of 0.7 ([one run](where-the-time-goes.md)). In its table the replay took
+9.4 s instead of 3.4, for about 700,000 edits (calculated), while the server had more threads waiting for a CPU than running. The slowest calls were those of
+stock clients, whose threads run one operation at a time, so their delay adds up for as long as the machine is saturated. That is a reading of the table, not an experiment.
+
+| Option | Assessment |
+|---|---|
+| Prefetch in the uncompacted replay | Not built. It was [neutral](replay-speed.md) in the compacted one. |
+| Add usage once per batch | Not built. A usage record outlives its directory only if it is flushed in time, so an error would split the digests. |
+| Fold new files, as compaction does | Not built. Name tables get their IDs in the order of the edits, so each creation must still act at its position. |
+
+A profile of `ReplayBenchmark` on the journal of `bench snapshots add-snapshots steady` at scale 0.0005 was flat: 28% saves images, 21% creates directory versions and 15% frees
+snapshots, in overlapping stacks. The cluster's timing at that scale was noise, with a p99 of 1.2 s before the first snapshot.
+
+## The benchmark
+
+`bench snapshots` first waited under load until everything was freed. A slice beside clients is 400 units every 5 ms, and a file of a snapshot costs about 19, so 10 million
+files would have taken 40 minutes (calculated). It now measures each freeing for a fixed time, and lets the rest run without load.
