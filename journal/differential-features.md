@@ -29,6 +29,18 @@ Agreement between two HDFS clusters does not show these, because both are wrong 
 
 `qjfs fault-test --snapshots` covers the gaps without an oracle: a snapshot must equal its directory at its creation, for ever.
 
+## More seeds
+
+Of the erasure coding seeds 100 to 114, with 300 operations each, 8 agreed. The other 7 differed in four ways. All are [documented](../docs/manual/erasure-coding.md#differences-from-hdfs),
+but the test does not know them, so those seeds fail.
+
+| Seeds | Difference | Cause |
+|---|---|---|
+| 105 to 107, 111 | The policy in a directory's summary | HDFS stops at an inode with any extended attribute. |
+| 108 | `-verifyClusterSetup` for `replication` | HDFS treats it as a group of one data and two parity blocks. |
+| 110 | HDFS refuses a `concat` on a space quota. | It takes the target's number of internal blocks for a higher replication. |
+| 112 | qjfs refuses an `append` on a space quota. | It reserves the rest of the last block, as HDFS does only for a replicated file. The new group would be refused anyway. |
+
 ## Wrong guesses
 
 - The first version stopped at the first difference, so one quirk hid all others for a five-minute run. Differences of reads are now collected.
