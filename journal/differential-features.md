@@ -32,7 +32,7 @@ Agreement between two HDFS clusters does not show these, because both are wrong 
 ## More seeds
 
 Of the erasure coding seeds 100 to 114, with 300 operations each, 8 agreed. The other 7 differed in four ways. All are [documented](../docs/manual/erasure-coding.md#differences-from-hdfs),
-but the test does not know them, so those seeds fail.
+but the test does not know them, so those seeds fail. No further snapshot seeds have run.
 
 | Seeds | Difference | Cause |
 |---|---|---|
