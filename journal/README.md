@@ -140,6 +140,7 @@ describe the current product, and [experiments/](../experiments/README.md) holds
 - [Review of the documented caveats](caveat-review.md)
 - [Independent checks of the fixes since 0.2.0](independent-checks.md)
 - [Independent check of 0.4.0](check-of-0.4.0.md)
+- [Running every mutation before release 0.4.0](mutations-0.4.0.md)
 - [Comparing snapshots and erasure coding with HDFS](differential-features.md)
 - [An operator's trial of 0.4.0, and attempts to get a wrong answer from a restart](operator-trial-0.4.0.md)
 

@@ -119,3 +119,6 @@ One system test asserts on elapsed time: `ClientRetryTest` allows a minute for a
 In one CI run on a host that lost 40% of its CPU time, seven tests took 34% to 62% of their `@Timeout`; `RunbookTest` took 370 of 600 s.
 They now have `@ProgressTimeout` with the same number, which runs from the last finished command or wait. The other tests stayed below a third.
 The durations of single waits were not measured.
+
+A second model read the checker's own edits. `@ProgressTimeout` no longer bounds a test's total time, but every wait keeps its own timeout, and no assertion changed.
+The list of permitted jars in `MonitoringTest` and the count of repeated locations in `ResultFormatter` are stricter than before.
