@@ -135,6 +135,7 @@ describe the current product, and [experiments/](../experiments/README.md) holds
 - [Checking histories of real processes](history-checking.md)
 - [The duration of CI](test-time.md)
 - [What the audits found](audit.md)
+- [The audit before release 0.2.0](audit-0.2.0.md)
 - [Replacements of weakened tests, and reviews of changed ones](test-replacements.md)
 - [Design review](design-review.md)
 - [Review of the documented caveats](caveat-review.md)

@@ -2,7 +2,7 @@
 
 ## The first audit
 
-A model that had written none of the code ran the [audit](../docs/audit.md) in three passes of ten minutes.
+A model that had written none of the code ran the audit in three passes of ten minutes.
 It also made the fixes below, so nobody independent has read those.
 
 | Pass | Commit | Schedule | Calls | Failovers | Violations |
@@ -65,7 +65,7 @@ Machines occasionally disagreed about readiness and ran only part of an entry, s
 | 9475aa0 | 2 | 15.4 million | 11 | An active without storage nodes keeps its role |
 | 767dc55 | 3 | 23.9 million | 108 | None |
 | aac27ec | 11 | 306.0 million | 1,186 | The purge stalled |
-| 7548b80 | 10 | 321.5 million | 1,227 | None; this pass is the one in the docs |
+| 7548b80 | 10 | 321.5 million | 1,227 | None; [its figures](audit-0.2.0.md) |
 
 ### Gaps in the checker
 
@@ -102,3 +102,66 @@ status, since no check covers the journal's size.
 
 **Questions for separate machines.** Do the promises hold on 0.4.0's new paths when each server has its own machine, disk and clock? Does any of 1,000 kills
 of a namespace server leave a wrong state? The shared machine manages one round of `restart-soak` in minutes, so the kills need many small clusters side by side.
+
+A model that had written none of the code ran it, and changed no product code. [The manual](../docs/audit.md) has the last pass.
+
+| Pass | Commit | Machines, cores | Findings |
+|---|---|---|---|
+| Rehearsal, 17 minutes | 83af6b81, then cfe8c03c | 33, 120 | Gaps in the checker; no loss or wrong answer |
+| Full, 17 minutes | 1758f697 | 61, 202 | Three lost blocks; seven replies with two locations; a decommissioning that did not end |
+| Short, 9 minutes | 82e56378 | 24, 76 | See the manual |
+
+### Gaps in the checker
+
+| Gap | Change |
+|---|---|
+| The "standby readers" of file contents hardly used a standby: it answered 13 reads in 5 s, which the single calls of the history explain. After one redirected read, Hadoop's provider stays with the active for its probe period, by default 10 minutes. | They use a period of 0. Earlier claims about contents on standbys were weak. |
+| A file was no longer checked after a failed write, and an unreadable file was only a failed call, which some scenarios allow. | Such files are read at the end, where any error is a violation. That reported the lost blocks below. |
+| An unchecked exception ended a reader, even during a delete. Hadoop's striped reader throws one for a deleted file (HDFS-17893). | It is excused exactly where an `IOException` is, and counted. |
+| A client hides a wrong location by trying the next. | `check_locations` compares each server's locations with the DataNodes' disks, but only after a scenario. |
+| Through a Router, every round failed: it refuses `setQuota` unless its own quotas are enabled, and wraps unchecked exceptions. | A setting, and the model unwraps them. |
+| A replaced active's count of "failovers" includes each forwarded answer: 528 in a run with about 20 epochs. | None. The manual counts epochs in the logs. |
+
+### Lost blocks
+
+In `data-node-faults` with snapshots, three blocks became unreadable. All were copies that a truncation had made of a snapshot's block.
+Apache's DataNode does not sync such a copy. After a power loss 7 to 130 s later, the replica and its checksum file had the right lengths and only
+zeros; these machines write dirty pages back after 10 minutes instead of 30 s. A reader gets `CorruptMetaHeaderException`, which Hadoop's client does not report, so
+the replica kept counting. The other two holders then lost their disks 51 s apart, and the repair in between chose the damaged replica as its source or came too late.
+
+Three faults hit three replicas, which the promises allow. But one power loss of all holders would do the same to bytes that `hsync` had confirmed, so it is a
+[known issue](../README.md#known-issues). We did not run that case, or HDFS for comparison. A server could close the window only by keeping the snapshot's block as a second source until the copies have been read back.
+
+### Two of three locations
+
+One of 20 runs of `restart-soak` reported seven replies that lacked the same storage node. They had no time.
+
+**Wrong guess:** that they came from the final read-back, because the driver requires one location for its own files under load. That requirement rises to three at the
+first read-back and never falls again. A copy of the driver with times, and with images in every round on half of the clusters, got 14 more in 5 of 21 runs.
+Each came within half a second of the takeover after a start from images, which answers with two locations on purpose. The driver is wrong, and was not changed, because the release was frozen.
+The original seven fit that cause, but cannot be dated.
+
+### `restart-soak` catches few mutations
+
+| Mutation | Kills | Result |
+|---|---|---|
+| `restart-keeps-newer-blocks` | First round | Caught: the server exited. |
+| `restart-without-reports`, `restart-keeps-invalidated-node` | 79, 36 | Not caught |
+| `restart-keeps-newer-directories`, `restart-point-frees-nodes`, `restart-repeats-undo-positions` | 39, 37, 52 | Not caught |
+| `copy-without-undo-of-changes` | 38 | Not caught |
+| `copied-index-gets-no-changes` | 7 | No round ended for 7 minutes, and we ended the run without a verdict. |
+
+The model tests that each patch names are the evidence for those rules, not the soak. Probable causes: its simulated nodes never lose a replica, a server heals its locations
+with full reports and its tables by a rebuild, and only a fifth of the kills lead to a takeover of retained memory. With 3% of the site's load, a round took 20 to 50 s on 4 cores.
+
+### Other observations
+
+| Observation | State |
+|---|---|
+| At 83af6b81, 3 of 11 servers with damaged retained memory were ready while `admin verify` failed. | The [checksum](../docs/internals/retained-memory.md#the-checksum) then discarded 18 of 18. |
+| With four DataNodes and writers that change the replication, a decommissioning did not end in 300 s. | Probably the known wait for a target that has deleted the block; not traced. The later steps of `runbook` ran separately. |
+| While a journal majority had full disks, reads of a file under recovery failed after 10 s. | Known issue |
+| An erasure-coded file whose writer died stayed open, because a holder had returned with an empty disk. | As documented; it needs `force-recovery`. |
+| A reader asked for the length of a block that its writer had just abandoned, and failed. | Hadoop's client; once |
+| The first check of standby readers compared a rate with a fixed limit, and failed at 200 of over 200 reads. The rate varied twofold without a failover. | Replaced by one polling client, none of whose reads the active may answer. |
+| With the mutation `sync-before-reply`, no journal server voted after a power loss. | The scenario failed before any history was checked. |

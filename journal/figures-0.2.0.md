@@ -57,7 +57,7 @@ journal purge. A target counts as met only if every run meets it.
    first run, 117,000 failed after 55 s, and the search ended with its fallback rate.
 8. The peak reaches 28.1 to 28.2 GiB in `failover-kill` and 29.1 to 29.2 in `lagging-standby`. See also [churn](#memory-under-churn).
 
-[The audit](../docs/audit.md#the-main-job-on-separate-machines) has the kill and the freeze on separate machines.
+[The audit](audit-0.2.0.md#the-main-job-on-separate-machines) has the kill and the freeze on separate machines.
 
 ### By scale, and against the baseline
 
