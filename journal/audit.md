@@ -120,7 +120,7 @@ A model that had written none of the code ran it, and changed no product code. [
 | An unchecked exception ended a reader, even during a delete. Hadoop's striped reader throws one for a deleted file (HDFS-17893). | It is excused exactly where an `IOException` is, and counted. |
 | A client hides a wrong location by trying the next. | `check_locations` compares each server's locations with the DataNodes' disks, but only after a scenario. |
 | Through a Router, every round failed: it refuses `setQuota` unless its own quotas are enabled, and wraps unchecked exceptions. | A setting, and the model unwraps them. |
-| A replaced active's count of "failovers" includes each forwarded answer: 528 in a run with about 20 epochs. | None. The manual counts epochs in the logs. |
+| The workload's count of "failovers" includes each forwarded answer: 528 in a run with about 20 epochs. | None. The manual counts epochs in the logs. |
 
 ### Lost blocks
 
