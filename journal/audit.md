@@ -109,7 +109,7 @@ A model that had written none of the code ran it, and changed no product code. [
 |---|---|---|---|
 | Rehearsal, 17 minutes | 83af6b81, then cfe8c03c | 33, 120 | Gaps in the checker; no loss or wrong answer |
 | Full, 17 minutes | 1758f697 | 61, 202 | Three lost blocks; seven replies with two locations; a decommissioning that did not end |
-| Short, 9 minutes | 82e56378 | 24, 76 | See the manual |
+| Short, 12 minutes | 82e56378 | 24, 76 | Five more lost blocks, all copies of a truncation with a zeroed replica. The same scenario without snapshots passed. |
 
 ### Gaps in the checker
 
