@@ -11,4 +11,7 @@ These calls do not count toward a handover, and each client has one second of th
 | At any time in an epoch, once a minute | Built and withdrawn. A client that is cut from the active is recognized by a rejected call that returns. It then needed a third timeout, which `ReadinessScenarioTest` found. |
 | **From 0.3 s to 5 s** | A client with a short backoff has found the active before. One with Hadoop's sleeps once, for 0.5 to 1.5 s. |
 
+**The gain was measured only on three contended cores,** where calls took 0.3 to 0.8 s without a fault. Five servers had three kills, before the limit of 5 s was added. The slowest calls of eight clients with
+Hadoop's defaults took 0.5 to 6.6 s, with a median of 1.5 s; those of eight with `--fast-failover` took 0.5 to 3.0 s. The three calls above 6 s are unexplained, and the old code did not run on those cores.
+
 **What remains.** That one sleep. A client that has not reached the active after the 5 s backs off as with HDFS, and so does one whose list has further dead servers.
